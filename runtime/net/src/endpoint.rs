@@ -141,10 +141,13 @@ impl Tls {
             let mut config = credential.client_config();
             config.alpn_protocols = vec![protocol.to_vec()];
             config.alpn_protocols.extend(residence.map(Residence::as_protocol));
+            // A link's session hands its keys to `Records`.
+            config.enable_secret_extraction = true;
             Arc::new(config)
         };
         let with_protocol = |protocol: &[u8], mut config: ServerConfig| {
             config.alpn_protocols = vec![protocol.to_vec()];
+            config.enable_secret_extraction = true;
             Arc::new(config)
         };
         let admitting = |roles: &'static [Role]| {

@@ -16,6 +16,7 @@ mod links;
 mod listener;
 mod origin;
 pub mod questions;
+mod records;
 pub mod revocations;
 mod session;
 mod socket;

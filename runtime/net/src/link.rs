@@ -8,7 +8,8 @@ use mio::net::TcpStream;
 use paddock_credentials::{Denied, Identity};
 
 use crate::frames::{Inbox, MAX_FRAME_BYTES, Outbox};
-use crate::session::{MAX_UNFINISHED_BYTES, Session, max_ciphertext_bytes};
+use crate::records::{MAX_PLAIN_BYTES, MAX_SEALING_BYTES};
+use crate::session::{MAX_UNFINISHED_BYTES, Session};
 
 /// The most that one link reads in a turn, and the most that it writes in one system call.
 const BATCH_BYTES: usize = 256 << 10;
@@ -28,8 +29,6 @@ pub enum LinkError {
     Socket(#[from] io::Error),
     #[error(transparent)]
     Tls(#[from] rustls::Error),
-    #[error(transparent)]
-    Encrypt(#[from] rustls::unbuffered::EncryptError),
     #[error("the peer closed the connection")]
     Closed,
     #[error("the peer did not answer in time")]
@@ -102,7 +101,7 @@ impl Buffers {
     pub(crate) fn new() -> Self {
         Self {
             incoming: vec![0; MAX_UNFINISHED_BYTES + BATCH_BYTES].into(),
-            ciphertext: vec![0; BATCH_BYTES + max_ciphertext_bytes(BATCH_BYTES)].into(),
+            ciphertext: vec![0; BATCH_BYTES + MAX_SEALING_BYTES].into(),
         }
     }
 }
@@ -128,10 +127,8 @@ impl Link {
         while !self.blocked && outbox.len() > 0 {
             let mut filled = 0;
             while filled < BATCH_BYTES && outbox.len() > 0 {
-                let count = outbox.front().len().min(BATCH_BYTES);
-                filled +=
-                    self.session.encrypt(&outbox.front()[..count], &mut buffers.ciphertext[filled..])?;
-                outbox.advance(count);
+                let (out, count) = (&mut buffers.ciphertext[filled..], outbox.len().min(MAX_PLAIN_BYTES));
+                filled += self.session.records().seal(out, count, |plain| outbox.take(plain))?;
             }
             let written = write_some(&self.socket, &buffers.ciphertext[..filled])?;
             self.session.unsent.extend_from_slice(&buffers.ciphertext[written..filled]);

@@ -316,7 +316,7 @@ async fn handshake_link(
         }
         incoming = read_some(&mut stream).await?;
     }
-    let identity = session.peer()?;
+    let identity = session.peer();
     let peer = identity.peer().ok_or(LinkError::Anonymous)?;
     let (mut inbox, mut early) = (Inbox::default(), Vec::new());
     inbox.push(&plain, |frame| {

@@ -1,7 +1,8 @@
 //! One TLS session, without a socket.
 //!
-//! It uses rustls's unbuffered interface, so records are decrypted in the buffer that the socket was read
-//! into, and all the links of a thread share that buffer. A session keeps only an unfinished record.
+//! rustls makes the handshake, through its unbuffered interface, and then hands its keys to the [`Records`]. Both decrypt
+//! in the buffer that the socket was read into, and all the links of a thread share that buffer. A session keeps only
+//! an unfinished record.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use rustls::unbuffered::{ConnectionState, EncodeError, EncodeTlsData, Unbuffered
 use rustls::{ClientConfig, CommonState, ServerConfig};
 
 use crate::LinkError;
+use crate::records::{Records, Schedule};
 
 /// More than any TLS record, and than any handshake message of Paddock's. A peer that sends more than this without
 /// completing a record or message is disconnected.
@@ -26,7 +28,10 @@ pub(crate) fn drive_named(server_name: Option<&str>) -> u16 {
 }
 
 pub(crate) struct Session {
-    connection: Connection,
+    /// Until the handshake is over.
+    handshake: Option<Box<Connection>>,
+    /// From then on, with who the peer has proved to be.
+    open: Option<(Records, Identity)>,
     /// The received start of a record whose rest has not arrived.
     unfinished: Vec<u8>,
     /// Encrypted bytes that must reach the socket before any others.
@@ -64,21 +69,16 @@ impl Session {
     }
 
     fn new(connection: Connection) -> Self {
-        Self { connection, unfinished: Vec::new(), unsent: Vec::new() }
-    }
-
-    fn state(&self) -> &CommonState {
-        either!(&self.connection, connection => connection)
+        Self { handshake: Some(Box::new(connection)), open: None, unfinished: Vec::new(), unsent: Vec::new() }
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {
-        self.state().is_handshaking()
+        self.open.is_none()
     }
 
     /// Who the peer has proved to be. Only for a session whose handshake is over.
-    pub(crate) fn peer(&self) -> Result<Identity, LinkError> {
-        assert!(!self.is_handshaking(), "a certificate proves nothing before the handshake ends");
-        identity_of(self.state())
+    pub(crate) fn peer(&self) -> Identity {
+        self.open.as_ref().expect("a certificate proves nothing before the handshake ends").1.clone()
     }
 
     /// Reads once, and passes on the plain text. Returns whether `source` may have more.
@@ -102,11 +102,26 @@ impl Session {
 
     fn process(
         &mut self,
-        mut incoming: &mut [u8],
+        incoming: &mut [u8],
         mut deliver: impl FnMut(&[u8]) -> Result<(), LinkError>,
     ) -> Result<(), LinkError> {
+        match &mut self.open {
+            Some((records, _)) => records.open(incoming, deliver)?.clone_into(&mut self.unfinished),
+            None => self.shake_hands(incoming, &mut deliver)?,
+        }
+        Ok(())
+    }
+
+    /// The first records of data may come together with the handshake's last.
+    #[cold]
+    fn shake_hands(
+        &mut self,
+        mut incoming: &mut [u8],
+        mut deliver: &mut dyn FnMut(&[u8]) -> Result<(), LinkError>,
+    ) -> Result<(), LinkError> {
+        let mut handshake = self.handshake.take().ok_or(LinkError::Closed)?;
         loop {
-            let (used, outcome) = either!(&mut self.connection, connection => {
+            let (used, outcome) = either!(&mut *handshake, connection => {
                 step(connection.process_tls_records(incoming), &mut self.unsent, &mut deliver)
             });
             incoming = &mut incoming[used..];
@@ -115,38 +130,26 @@ impl Session {
                 Ok(Step::NeedsInput) if incoming.len() > MAX_UNFINISHED_BYTES => {
                     return Err(LinkError::Malformed);
                 }
-                Ok(Step::NeedsInput) => {
-                    incoming.clone_into(&mut self.unfinished);
-                    return Ok(());
-                }
+                Ok(Step::NeedsInput) => break,
                 Err(error) => {
-                    self.encode_alert(incoming);
+                    handshake.encode_alert(incoming, &mut self.unsent);
                     return Err(error);
                 }
             }
         }
-    }
-
-    /// After an error, leaves in `unsent` the alert that tells the peer why.
-    fn encode_alert(&mut self, incoming: &mut [u8]) {
-        while self.state().wants_write() {
-            let (_, outcome) = either!(&mut self.connection, connection => {
-                step(connection.process_tls_records(incoming), &mut self.unsent, &mut |_| Ok(()))
-            });
-            if !matches!(outcome, Ok(Step::Again)) {
-                break;
-            }
+        incoming.clone_into(&mut self.unfinished);
+        if handshake.state().is_handshaking() {
+            self.handshake = Some(handshake);
+        } else {
+            let identity = identity_of(handshake.state())?;
+            self.open = Some((handshake.into_records()?, identity));
         }
+        Ok(())
     }
 
-    /// Returns how much of `ciphertext` was filled, which must be at least [`max_ciphertext_bytes`] long.
-    pub(crate) fn encrypt(&mut self, plain: &[u8], ciphertext: &mut [u8]) -> Result<usize, LinkError> {
-        either!(&mut self.connection, connection => {
-            match connection.process_tls_records(&mut self.unfinished).state? {
-                ConnectionState::WriteTraffic(mut traffic) => Ok(traffic.encrypt(plain, ciphertext)?),
-                _ => Err(LinkError::Malformed),
-            }
-        })
+    /// Only for a session whose handshake is over.
+    pub(crate) fn records(&mut self) -> &mut Records {
+        &mut self.open.as_mut().expect("no frame is sent before the handshake ends").0
     }
 
     pub(crate) fn shrink(&mut self) {
@@ -155,9 +158,35 @@ impl Session {
     }
 }
 
-/// An upper bound on the encrypted size of `plain_bytes`, with record overhead and a possible key update.
-pub(crate) const fn max_ciphertext_bytes(plain_bytes: usize) -> usize {
-    plain_bytes + plain_bytes / 512 + 256
+impl Connection {
+    fn state(&self) -> &CommonState {
+        either!(self, connection => connection)
+    }
+
+    /// After an error, leaves in `unsent` the alert that tells the peer why.
+    fn encode_alert(&mut self, incoming: &mut [u8], unsent: &mut Vec<u8>) {
+        while self.state().wants_write() {
+            let (_, outcome) = either!(self, connection => {
+                step(connection.process_tls_records(incoming), unsent, &mut |_| Ok(()))
+            });
+            if !matches!(outcome, Ok(Step::Again)) {
+                break;
+            }
+        }
+    }
+
+    fn into_records(self) -> Result<Records, rustls::Error> {
+        Ok(match self {
+            Self::Dialed(connection) => {
+                let (keys, schedule) = connection.dangerous_into_kernel_connection()?;
+                Records::new(keys, Schedule::Dialed(schedule))
+            }
+            Self::Accepted(connection) => {
+                let (keys, schedule) = connection.dangerous_into_kernel_connection()?;
+                Records::new(keys, Schedule::Accepted(schedule))
+            }
+        })
+    }
 }
 
 pub(crate) fn identity_of(connection: &CommonState) -> Result<Identity, LinkError> {

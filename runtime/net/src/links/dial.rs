@@ -33,7 +33,7 @@ const SLOW_CONNECT_TIMEOUT: Duration = Duration::from_millis(950);
 /// Long, because the peer's kernel has answered: the process is busy or paused, and dialing again would not help.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Target {
     Node(NodeId),
     Drive(DriveId),
@@ -132,7 +132,7 @@ impl Links {
             return Ok(());
         }
         let Phase::Handshaking(link) = self.take_phase(id) else { unreachable!("checked above") };
-        let identity = link.session.peer()?;
+        let identity = link.session.peer();
         let peer = match identity.peer() {
             Some(Peer::Node(node)) if self.target(id).node().is_none_or(|wanted| node == wanted) => {
                 Peer::Node(node)

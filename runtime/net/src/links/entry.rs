@@ -1,12 +1,13 @@
 //! One link's state in its thread's loop: its phase, its queued frames, and whether it is due to be read or written.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
 use paddock_credentials::Identity;
 use paddock_types::{Origin, Peer, Whereabouts};
+use rustc_hash::FxHashMap;
 
 use super::dial::Target;
 use super::{LinkId, Urgency};
@@ -94,7 +95,7 @@ impl Entry {
         self.whereabouts == Whereabouts::Elsewhere && lane != Lane::Control
     }
 
-    pub(super) fn heard(&mut self, id: LinkId, peer: Peer, last_heard_on: &mut BTreeMap<Peer, LinkId>) {
+    pub(super) fn heard(&mut self, id: LinkId, peer: Peer, last_heard_on: &mut FxHashMap<Peer, LinkId>) {
         self.idle_for = Duration::ZERO;
         if self.whereabouts == Whereabouts::Elsewhere {
             return;

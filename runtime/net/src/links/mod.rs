@@ -12,7 +12,7 @@ mod entry;
 mod share;
 mod turns;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::io;
 use std::net::SocketAddr;
@@ -27,6 +27,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_credentials::Serial;
 use paddock_types::{DriveId, NodeId, Peer, Whereabouts};
+use rustc_hash::FxHashMap;
 use tracing::{debug, warn};
 
 use self::dial::{Route, Target};
@@ -47,13 +48,13 @@ pub struct Links {
     registry: Registry,
     idle_timeout: Duration,
     max_queued_bytes: usize,
-    entries: BTreeMap<LinkId, Box<Entry>>,
-    routes: BTreeMap<Target, Route>,
+    entries: FxHashMap<LinkId, Box<Entry>>,
+    routes: FxHashMap<Target, Route>,
     turns: Turns,
     /// The links that each peer dialed.
     accepted_by_peer: BTreeSet<(Peer, LinkId)>,
     /// The link that brought each peer's latest frame.
-    last_heard_on: BTreeMap<Peer, LinkId>,
+    last_heard_on: FxHashMap<Peer, LinkId>,
     next_id: LinkId,
     /// Every link has exactly one deadline, whose meaning depends on its phase.
     deadlines: BTreeSet<(Instant, LinkId)>,
@@ -71,7 +72,7 @@ pub struct Links {
 }
 
 /// Never reused, so a late reply cannot reach the wrong peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
 #[derive(Debug, PartialEq, Eq)]
@@ -101,11 +102,11 @@ impl Links {
             registry: registry.try_clone()?,
             idle_timeout: 2 * IDLE_CHECK_INTERVAL,
             max_queued_bytes: lane.max_queued_bytes(),
-            entries: BTreeMap::new(),
-            routes: BTreeMap::new(),
+            entries: FxHashMap::default(),
+            routes: FxHashMap::default(),
             turns: Turns::default(),
             accepted_by_peer: BTreeSet::new(),
-            last_heard_on: BTreeMap::new(),
+            last_heard_on: FxHashMap::default(),
             next_id: LinkId(0),
             deadlines: BTreeSet::new(),
             to_read: VecDeque::new(),
@@ -381,7 +382,7 @@ impl Links {
             return;
         }
         self.directory_changes = changes;
-        for id in Vec::from_iter(self.entries.keys().copied()) {
+        for id in BTreeSet::from_iter(self.entries.keys().copied()) {
             let entry = &self.entries[&id];
             let Phase::Open { identity, .. } = &entry.phase else { continue };
             if self.endpoint.directory().is_revoked(identity) {

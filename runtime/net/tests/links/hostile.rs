@@ -1,6 +1,6 @@
 //! A peer that has no credential, has the wrong one or misbehaves gets nothing, and holds up no other peer.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -146,6 +146,51 @@ fn noise_gets_a_hang_up_before_and_after_the_handshake() {
 
     assert_eq!(node.seen.frames.load(Ordering::SeqCst), 0);
     assert!(cluster.gateway("g2").reaches(node.id));
+}
+
+#[test]
+fn a_link_goes_on_under_new_keys_whenever_its_peer_asks_for_them() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let mut stream = node.connect(&cluster.issue(Role::Gateway, "g1"), Lane::Data.protocol());
+
+    for round in 0..100 {
+        let frame = [40_000u32.to_le_bytes().to_vec(), vec![round; 40_000]].concat();
+        stream.write_all(&frame).and_then(|()| stream.flush()).unwrap();
+        let mut echo = vec![0; frame.len()];
+        stream.read_exact(&mut echo).unwrap();
+        assert!(echo == frame);
+        stream.conn.refresh_traffic_keys().unwrap();
+    }
+
+    // The node has changed its own key too: that takes a record of 27 bytes, before the echo's.
+    stream.write_all(&[0; 4]).and_then(|()| stream.flush()).unwrap();
+    let mut header = [0; 5];
+    stream.sock.read_exact(&mut header).unwrap();
+    assert_eq!(header, [23, 3, 3, 0, 22]);
+}
+
+#[test]
+fn a_record_that_was_changed_or_repeated_ends_its_link() {
+    let cluster = Cluster::new();
+    let (node, credential) = (cluster.node("n1"), cluster.issue(Role::Gateway, "g1"));
+    // The low byte of the header's version, the frame, and the tag. Without any, the record comes twice.
+    for changed in [Some(2), Some(9), Some(25), None] {
+        let mut stream = node.connect(&credential, Lane::Data.protocol());
+        stream.write_all(&[0; 4]).and_then(|()| stream.read_exact(&mut [0; 4])).unwrap();
+        let (before, mut record) = (node.seen.frames.load(Ordering::SeqCst), Vec::new());
+        stream.conn.writer().write_all(&[1, 0, 0, 0, 7]).unwrap();
+        stream.conn.write_tls(&mut record).unwrap();
+
+        match changed {
+            Some(at) => record[at] ^= 1,
+            None => record = record.repeat(2),
+        }
+        stream.sock.write_all(&record).unwrap();
+
+        hang_up(stream.sock);
+        assert!(node.seen.frames.load(Ordering::SeqCst) <= before + usize::from(changed.is_none()));
+    }
 }
 
 #[test]
