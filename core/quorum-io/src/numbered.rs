@@ -11,6 +11,7 @@ const MAX_RECENT: usize = 1024;
 #[derive(Debug)]
 pub struct Numbered<T> {
     lingering: BTreeMap<u64, T>,
+    /// Its first place is never empty.
     recent: VecDeque<Option<T>>,
     /// The number of the first place in `recent`. Those that linger are all lower.
     start: u64,
@@ -38,10 +39,13 @@ impl<T> Numbered<T> {
         while !self.recent.is_empty() && number - self.start >= MAX_RECENT as u64 {
             self.advance();
         }
+        self.drop_gaps_at_front();
         if self.recent.is_empty() {
             self.start = number;
         }
-        self.recent.resize_with(self.place(number).expect("it is not before the start"), || None);
+        while self.start + (self.recent.len() as u64) < number {
+            self.recent.push_back(None);
+        }
         self.recent.push_back(Some(value));
         self.len += 1;
     }
@@ -65,15 +69,24 @@ impl<T> Numbered<T> {
             Some(place) => self.recent.get_mut(place)?.take(),
             None => self.lingering.remove(&number),
         }?;
-        while let Some(None) = self.recent.front() {
-            self.advance();
-        }
+        self.drop_gaps_at_front();
         self.len -= 1;
         Some(value)
     }
 
     pub fn first(&self) -> Option<(u64, &T)> {
-        self.iter().next()
+        match self.lingering.first_key_value() {
+            Some((&number, value)) => Some((number, value)),
+            None => Some((self.start, self.recent.front()?.as_ref()?)),
+        }
+    }
+
+    /// The first from this number on.
+    pub(crate) fn first_from(&self, number: u64) -> Option<(u64, &T)> {
+        let Some(place) = self.place(number) else {
+            return if self.lingering.is_empty() { self.first() } else { self.iter_from(number).next() };
+        };
+        (place..self.recent.len()).find_map(|at| Some((self.start + at as u64, self.recent[at].as_ref()?)))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
@@ -92,6 +105,14 @@ impl<T> Numbered<T> {
         number.checked_sub(self.start)?.try_into().ok()
     }
 
+    fn drop_gaps_at_front(&mut self) {
+        while let Some(None) = self.recent.front() {
+            self.recent.pop_front();
+            self.start += 1;
+        }
+    }
+
+    #[cold]
     fn advance(&mut self) {
         if let Some(Some(value)) = self.recent.pop_front() {
             self.lingering.insert(self.start, value);
@@ -118,6 +139,12 @@ mod tests {
                 assert_eq!(numbered.get_mut(number), model.get_mut(&number));
                 let expected = model.range(number..).map(|(&number, value)| (number, value));
                 assert!(numbered.iter_from(number).take(20).eq(expected.take(20)));
+                let first_from =
+                    |number| model.range(number..).next().map(|(&number, value)| (number, value));
+                assert_eq!(
+                    (numbered.first(), numbered.first_from(number)),
+                    (first_from(0), first_from(number))
+                );
                 assert_eq!(numbered.remove(number), model.remove(&number));
             }
             assert!(numbered.len() == model.len() && numbered.recent.len() <= MAX_RECENT);

@@ -7,12 +7,12 @@
 //! | floors | A write needs no floor once the voters have heard its drives (floor rule). |
 //! | the log | The highest signed watermark shows the voters what they have not heard (rejoin rule). |
 
-use std::collections::BTreeMap;
 use std::mem;
 
 use paddock_membership::Excerpt;
 use paddock_types::{DriveId, Epoch, Position, SignedWatermark, Watermark};
 use paddock_wire::{Reply, RequestId};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 /// A drive between two rejoins, named by the epoch of the first.
@@ -23,7 +23,7 @@ const MAX_BOOTS: usize = 4;
 
 /// Each drive's boots, in order.
 #[derive(Debug, Default)]
-pub struct Progress(BTreeMap<DriveId, SmallVec<[Record; 1]>>);
+pub struct Progress(FxHashMap<DriveId, SmallVec<[Record; 1]>>);
 
 #[derive(Debug, Default)]
 struct Record {
@@ -106,23 +106,19 @@ impl Progress {
     /// The drive's highest watermark, and how far it had followed the log. A reverted drive may have passed that
     /// watermark again, so it gets one that it cannot have reached.
     pub fn last_seen(&self, drive: DriveId) -> Option<(Watermark, Position)> {
-        let seen = self.latest(drive)?;
+        let seen = latest(self.0.get(&drive)?)?;
         let commits = if seen.is_reverted { u64::MAX } else { seen.watermark.commits };
         Some((Watermark { commits, ..seen.watermark }, seen.position))
     }
 
     /// A drive whose present process is known to have been reverted.
     pub fn reverted(&self, view: &Excerpt) -> Option<DriveId> {
-        self.0.keys().copied().find(|&drive| {
-            let reverted = self.latest(drive).filter(|seen| seen.is_reverted);
-            reverted.is_some_and(|seen| {
+        let is_reverted = |&(&drive, records): &(&DriveId, &SmallVec<_>)| {
+            latest(records).filter(|seen| seen.is_reverted).is_some_and(|seen| {
                 view.drive(drive).is_some_and(|it| it.rejoin_epoch == seen.watermark.boot)
             })
-        })
-    }
-
-    fn latest(&self, drive: DriveId) -> Option<Seen> {
-        self.0.get(&drive)?.iter().rev().find_map(|it| it.seen)
+        };
+        self.0.iter().filter(is_reverted).map(|(&drive, _)| drive).min()
     }
 
     /// Also returns whether no later boot is known.
@@ -139,4 +135,8 @@ impl Progress {
         let is_latest = nth + 1 == records.len();
         (&mut records[nth], is_latest)
     }
+}
+
+fn latest(records: &[Record]) -> Option<Seen> {
+    records.iter().rev().find_map(|it| it.seen)
 }

@@ -57,6 +57,12 @@ impl ReplicaSet {
         self.is_joint_majority(has_answered)
     }
 
+    /// Whether so many answers make no quorum, whoever they are from.
+    #[inline]
+    pub fn are_too_few_for_a_quorum(self, answers: usize) -> bool {
+        answers < MAJORITY
+    }
+
     /// Whether a read must write a version back before returning it, given the drives that have reported the
     /// version. Otherwise a later read could miss all of them, and return the version before.
     pub fn needs_read_repair(self, has_reported: impl Fn(DriveId) -> bool) -> bool {
@@ -131,15 +137,20 @@ impl ReplicaSet {
         self.seats.map(|(drive, standing)| standing.is_held().then_some(drive))
     }
 
+    #[inline]
     fn is_joint_majority(self, counts: impl Fn(DriveId) -> bool) -> bool {
+        let held = self.seats.iter().filter(|&&(drive, standing)| standing.is_held() && counts(drive));
+        held.count() >= MAJORITY && (self.next.is_none() || self.is_majority_after_handover(&counts))
+    }
+
+    #[cold]
+    fn is_majority_after_handover(self, counts: &dyn Fn(DriveId) -> bool) -> bool {
         let after_handover = |(seat, holder): (usize, Option<DriveId>)| {
             let mut holders = self.holders();
             holders[seat] = holder;
             holders
         };
-        is_majority(self.holders(), &counts)
-            && (self.is_first_pass
-                || self.next.map(after_handover).is_none_or(|next| is_majority(next, &counts)))
+        self.is_first_pass || self.next.map(after_handover).is_none_or(|next| is_majority(next, counts))
     }
 }
 

@@ -205,8 +205,8 @@ impl GuestRequest {
     /// in an object that was skipped, so a status then ends before the first of those.
     pub(crate) fn finish(mut self, io_target: impl Fn() -> Option<IoTarget>) -> Result<Outcome, IoError> {
         self.parts.sort_unstable_by_key(|part| part.order);
-        for Part { wanted, result, .. } in self.parts {
-            match (&mut self.outcome, result.expect("every piece has ended")?) {
+        for Part { wanted, result, .. } in &mut self.parts {
+            match (&mut self.outcome, result.take().expect("every piece has ended")?) {
                 (Outcome::Extents(extents), PieceResult::Skipped) => {
                     if self.io_target.fencing_token().is_some() && io_target() != Some(self.io_target) {
                         break;
@@ -218,9 +218,9 @@ impl GuestRequest {
                     tracing::error!("a read has failed, because its data has changed in this host's memory");
                     return Err(IoError::Damaged);
                 }
-                (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, &wanted),
+                (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, wanted),
                 (Outcome::Extents(extents), PieceResult::Zeroes(zeroes)) => {
-                    append_extents(extents, &zeroes, &wanted)
+                    append_extents(extents, &zeroes, wanted)
                 }
                 (Outcome::Done, PieceResult::Done | PieceResult::Skipped) => {}
                 (outcome, result) => unreachable!("{result:?} is no part of {outcome:?}"),

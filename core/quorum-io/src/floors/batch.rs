@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use paddock_membership::{Excerpt, Floor};
-use paddock_types::{LayerId, SlotId, Stamp, Time};
+use paddock_types::{LayerId, Position, SlotId, Stamp, Time};
 use rangemap::RangeMap;
 
 use super::holders::Holders;
@@ -14,6 +14,8 @@ use crate::progress::{Boot, Progress};
 #[derive(Debug)]
 pub(super) struct Batch {
     pub origin: Origin,
+    /// The position at which a write has last had that origin.
+    pub current_at: Option<Position>,
     /// How many sweeps there had been. It takes floors until the next.
     pub began: u64,
     /// How many of those had counted.

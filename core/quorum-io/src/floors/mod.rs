@@ -59,7 +59,7 @@ impl Floors {
         (layer, index): (LayerId, ObjectIndex),
         blocks: &Blocks,
     ) {
-        if let Some(batch) = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot)) {
+        if let Some(batch) = self.batch_for_write(view, now, (layer, index)) {
             (batch.check, batch.trace) = (Check::Open, Trace::None);
             (batch.round, batch.written_at) = (round, now);
             for (run, version) in runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN) {
@@ -239,6 +239,27 @@ impl Floors {
         })
     }
 
+    /// A batch's origin takes many look-ups, and one for each snapshot. It cannot change until the state does.
+    fn batch_for_write(
+        &mut self,
+        view: &Excerpt,
+        now: Time,
+        (layer, index): (LayerId, ObjectIndex),
+    ) -> Option<&mut Batch> {
+        let disk = view.disk_of_layer(layer)?;
+        let slot = (disk.id, disk.slot_of(index));
+        let is_current = |it: &Batch| {
+            (it.origin.layer, it.current_at, it.began) == (layer, Some(view.position()), self.sweeps)
+                && it.stamps.len() < MAX_RUNS_IN_A_BATCH
+        };
+        if now < self.sweep_at && self.batches.get(&slot).and_then(|it| it.last()).is_some_and(is_current) {
+            return self.batches.get_mut(&slot)?.last_mut();
+        }
+        let batch = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot))?;
+        batch.current_at = Some(view.position());
+        Some(batch)
+    }
+
     fn open_batch(
         &mut self,
         view: &Excerpt,
@@ -270,6 +291,7 @@ impl Floors {
         let (stamps, highest, check, trace, round) = Default::default();
         batches.push(Batch {
             origin,
+            current_at: None,
             began: self.sweeps,
             counted: self.counted.0,
             stamps,

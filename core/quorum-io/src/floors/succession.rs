@@ -46,6 +46,7 @@ impl Floors {
     pub(crate) fn inherit(&mut self, now: Time, round: u64, disk: DiskId, saved: &SavedBatch) {
         self.batches.entry((disk, saved.origin.slot)).or_default().push(Batch {
             origin: saved.origin.clone(),
+            current_at: None,
             began: self.sweeps,
             counted: self.counted.0,
             stamps: saved.stamps.iter().cloned().collect(),

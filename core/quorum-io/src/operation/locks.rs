@@ -5,17 +5,17 @@
 //! arrival, except that plain reads may overlap each other. An operation locks one range of one object, all
 //! at once, so there can be no deadlock.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
 use paddock_types::{BlockRange, DiskId, ObjectIndex};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::quorum::tracker::OperationId;
 
 #[derive(Debug, Default)]
 pub struct Locks {
-    queues: BTreeMap<(DiskId, ObjectIndex), SmallVec<[LockRequest; 2]>>,
+    queues: FxHashMap<(DiskId, ObjectIndex), SmallVec<[LockRequest; 2]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +103,7 @@ impl Locks {
 
     /// Whether no operation holds or awaits a lock on the disk.
     pub fn is_idle(&self, disk: DiskId) -> bool {
-        self.queues.range((disk, ObjectIndex(0))..=(disk, ObjectIndex(u32::MAX))).next().is_none()
+        self.queues.keys().all(|&(locked, _)| locked != disk)
     }
 
     pub fn clear(&mut self, disk: DiskId) {
@@ -122,6 +122,7 @@ impl Locks {
             requests,
             "a lock was not released"
         );
+        #[expect(clippy::iter_over_hash_type, reason = "it changes nothing")]
         for queue in self.queues.values() {
             assert!(!queue.is_empty(), "an empty queue would keep its disk from being quiesced");
             for (at, lock) in queue.iter().enumerate() {

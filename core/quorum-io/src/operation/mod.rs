@@ -100,6 +100,7 @@ pub enum Progress {
 }
 
 impl Operation {
+    #[inline]
     pub fn new(cx: &Context, id: OperationId, io_target: IoTarget, piece: Piece) -> Self {
         Self {
             id,
@@ -113,6 +114,12 @@ impl Operation {
             merged: None,
             phase: Phase::Locking,
         }
+    }
+
+    /// Frees what an operation that has ended still holds.
+    fn drop_data(&mut self) {
+        self.phase = Phase::Locking;
+        (self.piece.purpose, self.lost, self.merged) = (Purpose::Read, None, None);
     }
 
     /// Asks for the operation's lock, and returns whether it may begin at once. If not, the release of

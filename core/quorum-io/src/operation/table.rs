@@ -15,11 +15,15 @@ use crate::operation::{Operation, Progress};
 use crate::quorum::state::QuorumIo;
 use crate::quorum::tracker::OperationId;
 
+const MAX_SPARE: usize = 256;
+
 /// Background work is none of this table's business. It tags the operations that it starts with an `S`. It also makes quorum
 /// calls of its own, and so has ids as operations do, each of which it tags with a `J`.
 #[derive(Debug)]
 pub struct Operations<S, J> {
     running: Numbered<Box<(Operation, Requester<S>)>>,
+    /// The memory of operations that have ended. It is still in the caches, and too large for the allocator's quick way.
+    spare: Vec<Box<(Operation, Requester<S>)>>,
     next_id: OperationId,
     locks: Locks,
     /// Operations that have their lock and have not begun.
@@ -52,19 +56,25 @@ impl<S> Requester<S> {
 
 impl<S, J> Default for Operations<S, J> {
     fn default() -> Self {
-        let (running, next_id, locks, granted, timers, jobs, events) = Default::default();
-        Self { running, next_id, locks, granted, timers, jobs, events }
+        let (running, spare, next_id, locks, granted, timers, jobs, events) = Default::default();
+        Self { running, spare, next_id, locks, granted, timers, jobs, events }
     }
 }
 
 impl<S: Copy, J: Copy> Operations<S, J> {
     pub fn start(&mut self, cx: &Context, io_target: IoTarget, piece: Piece, requester: Requester<S>) {
         let id = self.new_id();
-        let operation = Operation::new(cx, id, io_target, piece);
-        if operation.lock(&mut self.locks) {
+        let entry = match self.spare.pop() {
+            Some(mut entry) => {
+                *entry = (Operation::new(cx, id, io_target, piece), requester);
+                entry
+            }
+            None => Box::new((Operation::new(cx, id, io_target, piece), requester)),
+        };
+        if entry.0.lock(&mut self.locks) {
             self.granted.push_back(id);
         }
-        self.running.insert(id.0, Box::new((operation, requester)));
+        self.running.insert(id.0, entry);
     }
 
     /// In the order in which they started.
@@ -293,13 +303,17 @@ impl<S: Copy, J: Copy> Operations<S, J> {
     }
 
     fn end(&mut self, id: OperationId, result: Result<PieceResult, IoError>) {
-        let entry = self.running.remove(id.0).expect("an operation ends once");
+        let mut entry = self.running.remove(id.0).expect("an operation ends once");
         let (operation @ Operation { io_target, .. }, requester) = entry.as_ref();
         let others = if result.is_ok() { operation.merged_others() } else { &[] };
         self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
         self.events.push_back(OperationEvent::Ended { requester: *requester, io_target: *io_target, result });
         for &other in others {
             self.end(other, Ok(PieceResult::Done));
+        }
+        if self.spare.len() < MAX_SPARE {
+            entry.0.drop_data();
+            self.spare.push(entry);
         }
     }
 

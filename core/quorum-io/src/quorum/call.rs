@@ -9,6 +9,7 @@
 //! The call does not decide whom to ask, nor when enough have answered. It only keeps requests from being
 //! repeated too soon.
 
+use std::array;
 use std::time::Duration;
 
 use paddock_gateway_types::{CallStatus, Context, IoError, Need, WaitReason};
@@ -17,6 +18,7 @@ use paddock_types::{DriveId, Epoch, LayerId, ObjectIndex, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
+use crate::quorum::drives::{Drives, MAX_REPLICAS};
 use crate::quorum::tracker::OperationId;
 use crate::quorum::tracker::{ReplicaTracker, RequestStatus, Turn};
 
@@ -30,7 +32,12 @@ pub struct QuorumCall {
     epoch: Epoch,
     slot_id: SlotId,
     pub slot: Slot,
-    entries: SmallVec<[ReplicaCall; 4]>,
+    /// These two follow from the slot.
+    replicas: ReplicaSet,
+    drives: Drives,
+    /// The tracker may have the operation among those that wait for a replica.
+    has_waited: bool,
+    entries: SmallVec<[ReplicaCall; MAX_REPLICAS]>,
 }
 
 /// The part of a call that concerns one replica.
@@ -68,9 +75,11 @@ enum CallState {
 
 impl QuorumCall {
     /// `None` if the slot is gone, because what used it was removed.
+    #[inline]
     pub fn new(cx: &Context, (operation, turn): (OperationId, Turn), slot_id: SlotId) -> Option<Self> {
         let slot = cx.view.slot(slot_id)?;
-
+        let drives = Drives::of(&slot);
+        let entries = array::from_fn(|nth| ReplicaCall::new(drives.get(nth).copied().unwrap_or_default()));
         Some(Self {
             operation,
             first_turn: turn,
@@ -78,11 +87,15 @@ impl QuorumCall {
             epoch: cx.view.epoch(),
             slot_id,
             slot,
-            entries: slot.all_replicas().map(ReplicaCall::new).collect(),
+            replicas: slot.replica_set(),
+            drives,
+            has_waited: false,
+            entries: SmallVec::from_buf_and_len(entries, drives.len()),
         })
     }
 
     /// A call to the slot that has this object of the layer.
+    #[inline]
     pub fn for_object(
         cx: &Context,
         caller: (OperationId, Turn),
@@ -104,8 +117,13 @@ impl QuorumCall {
         self.entries.iter().filter(|it| it.state != CallState::Answered).map(|it| it.drive).collect()
     }
 
-    pub fn replicas(&self) -> ReplicaSet {
-        self.slot.replica_set()
+    pub fn replicas(&self) -> &ReplicaSet {
+        &self.replicas
+    }
+
+    /// [All of the slot's replicas](Slot::all_replicas).
+    pub(crate) fn drives(&self) -> Drives {
+        self.drives
     }
 
     pub(crate) fn slot_id(&self) -> SlotId {
@@ -152,12 +170,13 @@ impl QuorumCall {
             }
             if tracker.may_be_in_transit(drive, *request) {
                 tracker.wait_for(cx, drive, (operation, turn));
+                self.has_waited = true;
                 return false;
             }
             self.turn_in_next_epoch = self.turn_in_next_epoch.max(turn);
         }
         let Some(request) = tracker.send(cx, drive, (operation, turn), ask()) else {
-            entry.state = CallState::Waiting;
+            (entry.state, self.has_waited) = (CallState::Waiting, true);
             return false;
         };
         entry.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, entry.tries) };
@@ -173,7 +192,7 @@ impl QuorumCall {
         tracker: &mut ReplicaTracker,
         ask: impl Fn(DriveId) -> RequestBody,
     ) {
-        for drive in self.slot.all_replicas() {
+        for drive in self.drives {
             self.ask(cx, tracker, drive, || ask(drive));
         }
     }
@@ -224,7 +243,7 @@ impl QuorumCall {
         if entry.first.is_none_or(|first| reply.id < first) || entry.state == CallState::Answered {
             return None;
         }
-        let full = reply.body == ReplyBody::Refused(Refusal::Full);
+        let full = matches!(reply.body, ReplyBody::Refused(Refusal::Full));
         let answer = (reply.epoch == self.epoch).then(|| fits(reply.body)).flatten();
         entry.state = match answer {
             Some(_) => CallState::Answered,
@@ -234,7 +253,7 @@ impl QuorumCall {
     }
 
     pub(crate) fn has_answered(&self, drive: DriveId) -> bool {
-        self.state(drive) == CallState::Answered
+        matches!(self.state(drive), CallState::Answered)
     }
 
     /// Whether `node` has refused a request that it was sent more than once.
@@ -242,6 +261,10 @@ impl QuorumCall {
         self.entries
             .iter()
             .any(|it| it.drive == drive && it.tries > 1 && matches!(it.state, CallState::Refused { .. }))
+    }
+
+    pub(crate) fn has_full_replica(&self) -> bool {
+        self.entries.iter().any(|it| matches!(it.state, CallState::Refused { full: true, .. }))
     }
 
     pub(crate) fn is_full(&self, drive: DriveId) -> bool {
@@ -252,6 +275,16 @@ impl QuorumCall {
     pub(crate) fn expects(&self, tracker: &ReplicaTracker, drive: DriveId) -> bool {
         let CallState::Asked { request, .. } = self.state(drive) else { return false };
         tracker.status(request) == RequestStatus::Pending
+    }
+
+    /// Whether every replica has answered or is [expected](Self::expects) to, and none is due to be asked again.
+    pub(crate) fn only_awaits_answers(&self, now: Time, tracker: &ReplicaTracker) -> bool {
+        self.entries.iter().all(|entry| match entry.state {
+            CallState::Asked { request, again_at } => {
+                now < again_at && tracker.status(request) == RequestStatus::Pending
+            }
+            state => matches!(state, CallState::Answered),
+        })
     }
 
     /// When a replica may next be asked again. A pending request needs no timer: the tracker wakes the
@@ -270,7 +303,8 @@ impl QuorumCall {
     /// Leaves an acknowledged write to the tracker, so that each replica that has not stored it gets either
     /// the write or a hint. A drive in its first pass needs neither, since its second pass fetches the write.
     pub(crate) fn hand_off_unanswered(&self, cx: &Context, tracker: &mut ReplicaTracker) {
-        for entry in self.entries.iter().filter(|it| Some(it.drive) != self.slot.in_first_pass()) {
+        let in_first_pass = self.slot.in_first_pass();
+        for entry in self.entries.iter().filter(|it| Some(it.drive) != in_first_pass) {
             match entry.state {
                 CallState::Answered => {}
                 CallState::Asked { request, .. } => {
@@ -283,8 +317,10 @@ impl QuorumCall {
 
     /// Must be called before the call is dropped, or the tracker would go on pinging replicas for its sake.
     pub fn end(&self, tracker: &mut ReplicaTracker) {
-        for entry in &self.entries {
-            tracker.stop_waiting(entry.drive, self.operation);
+        if self.has_waited {
+            for entry in &self.entries {
+                tracker.stop_waiting(entry.drive, self.operation);
+            }
         }
     }
 
@@ -309,6 +345,7 @@ impl QuorumCall {
         WaitReason::Replicas { need, slot: self.slot_id, replicas }
     }
 
+    #[inline]
     fn state(&self, drive: DriveId) -> CallState {
         self.entries.iter().find(|entry| entry.drive == drive).expect("only replicas are asked").state
     }

@@ -85,6 +85,7 @@ impl From<IoError> for Halt {
 
 impl ChainRead {
     /// `layer` is the one that the spec's target means.
+    #[inline]
     pub fn begin(
         cx: &Context,
         caller: (OperationId, Turn),
@@ -229,6 +230,7 @@ impl ChainRead {
 }
 
 /// Passes the bases that have none of the blocks, and begins to ask the next.
+#[inline(never)]
 fn next_step(
     cx: &Context,
     io: &QuorumIo,
@@ -268,6 +270,7 @@ fn has_gaps(blocks: &Blocks) -> bool {
     blocks.has_damage() || blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN)
 }
 
+#[inline]
 fn read_lineage(
     cx: &Context,
     caller: (OperationId, Turn),

@@ -8,6 +8,7 @@
 
 pub mod call;
 pub mod chain;
+mod drives;
 mod health;
 pub mod listing;
 pub(crate) mod overlay;

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::spec::ReadSpec;
 use crate::quorum::spread;
-use crate::quorum::tracker::{Promptness, ReplicaTracker};
+use crate::quorum::tracker::{Outlook, Promptness, ReplicaTracker};
 
 /// Waking a node costs more than a read of this many blocks, so such a read goes to nodes that are being
 /// asked anyway.
@@ -54,12 +54,12 @@ pub(super) fn best_first(
         Target::Sealed(layer) => spread::left_out(&cx.view, layer, spec.index, spec.range),
         _ => None,
     };
-    let mut candidates = SmallVec::new();
-    for (turn, drive) in (spec.index.0 as usize..).zip(call.slot.all_replicas()) {
+    let (mut candidates, stand_in) = (SmallVec::new(), call.slot.stand_in());
+    for (turn, drive) in (spec.index.0 as usize..).zip(call.drives()) {
         let Some(record) = cx.view.drive(drive).filter(|record| record.state.is_present()) else {
             continue;
         };
-        let mut promptness = tracker.promptness(cx.now, drive);
+        let Outlook { mut promptness, has_batch, unanswered_bytes } = tracker.outlook(cx.now, drive);
         let is_left_out = left_out == Some(drive);
         // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the
         // replica that is left out whenever another was late, they would undo the plan, so it must have a
@@ -72,15 +72,15 @@ pub(super) fn best_first(
         let role = match call.slot.moving {
             Some(moving) if Some(drive) == moving.successor() => MoveRole::Incoming,
             Some(_) if Some(drive) == call.slot.outgoing() => MoveRole::Outgoing,
-            _ if Some(drive) == call.slot.stand_in() => MoveRole::StandIn,
+            _ if Some(drive) == stand_in => MoveRole::StandIn,
             _ => MoveRole::Staying,
         };
         candidates.push(Candidate {
             promptness,
             role,
             is_left_out,
-            needs_own_batch: spec.range.count() > SMALL_BLOCKS || !tracker.has_batch(cx.now, drive),
-            unanswered_bytes: tracker.unanswered_bytes(drive),
+            needs_own_batch: spec.range.count() > SMALL_BLOCKS || !has_batch,
+            unanswered_bytes,
             rotation: turn % ReplicaSet::COPIES,
             drive,
         });

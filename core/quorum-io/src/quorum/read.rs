@@ -39,6 +39,7 @@ use smallvec::SmallVec;
 use crate::filter::Filter;
 use crate::floors::Place;
 use crate::quorum::call::QuorumCall;
+use crate::quorum::drives::Drives;
 use crate::quorum::overlay::shows_damage;
 use crate::quorum::ranking::{self, Candidate};
 use crate::quorum::resolver::{DamagePolicy, ReadPolicy, ReadRepair, ReadResolver, ReadResult, Resolution};
@@ -54,20 +55,21 @@ pub struct QuorumRead {
     layer: LayerId,
     resolver: ReadResolver,
     /// The replicas whose latest request asked for data, and not only for versions.
-    asked_for_data: SmallVec<[DriveId; 2]>,
+    asked_for_data: Drives,
     /// The replicas that have answered without being sure to have caught up on this object.
-    unresynced: SmallVec<[DriveId; 2]>,
+    unresynced: Drives,
 }
 
 impl QuorumRead {
+    #[inline]
     pub fn new(call: QuorumCall, spec: ReadSpec, layer: LayerId) -> Self {
         Self {
             call,
             spec,
             layer,
             resolver: ReadResolver::default(),
-            asked_for_data: SmallVec::new(),
-            unresynced: SmallVec::new(),
+            asked_for_data: Drives::default(),
+            unresynced: Drives::default(),
         }
     }
 
@@ -83,10 +85,7 @@ impl QuorumRead {
         };
         if let Some(blocks) = self.call.accept(cx, drive, reply, fits) {
             self.resolver.record(drive, blocks);
-            self.unresynced.retain(|earlier| *earlier != drive);
-            if is_not_resynced {
-                self.unresynced.push(drive);
-            }
+            self.unresynced.set(drive, is_not_resynced);
         }
     }
 
@@ -162,6 +161,9 @@ impl QuorumRead {
     /// (rejoin rule).
     fn has_quorum(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let replicas = self.call.replicas();
+        if replicas.are_too_few_for_a_quorum(self.resolver.answers()) {
+            return false;
+        }
         let needs_all = self.spec.read_level == ReadLevel::Every || self.spec.wanted == Wanted::Beneath;
         if needs_all && !self.has_heard_every_copy(cx) {
             return false;
@@ -318,8 +320,8 @@ impl QuorumRead {
         }
         let slot = self.call.slot;
         let needless = slot.unneeded_home().filter(|_| !asks_all);
-        for Candidate { drive, .. } in
-            self.best_first(cx, tracker).into_iter().filter(|it| Some(it.drive) != needless)
+        for &Candidate { drive, .. } in
+            self.best_first(cx, tracker).iter().filter(|it| Some(it.drive) != needless)
         {
             let data_is_coming = self.asked_for_data.iter().any(|&asked| is_expected(self, tracker, asked));
             let is_for_data = !data_is_coming && !slot.stands_in(drive);
@@ -332,6 +334,7 @@ impl QuorumRead {
 
     /// Asks the replicas that have not answered. Now and then it also asks the others again, because a resync
     /// may have repaired their copies.
+    #[cold]
     fn seek_good_copy(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
         self.ask_for_data(cx, tracker, |_| false);
         for drive in self.call.slot.all_replicas() {
@@ -344,6 +347,7 @@ impl QuorumRead {
 
     /// Makes sure that data is on its way: from a replica that `has_it`, or from one that has not answered
     /// and may have it.
+    #[cold]
     fn ask_for_data(
         &mut self,
         cx: &mut Context,
@@ -385,10 +389,7 @@ impl QuorumRead {
             _ => RequestBody::Read { target, index, range, with_data, since: self.spec.since },
         });
         if asked {
-            self.asked_for_data.retain(|earlier| *earlier != drive);
-            if with_data {
-                self.asked_for_data.push(drive);
-            }
+            self.asked_for_data.set(drive, with_data);
         }
         asked
     }

@@ -97,12 +97,18 @@ pub(crate) enum Resolution {
 
 impl ReadResolver {
     pub(crate) fn record(&mut self, drive: DriveId, blocks: Blocks) {
-        self.forget(drive);
+        if self.has_heard(drive) {
+            self.forget(drive);
+        }
         self.answers.push((drive, blocks));
     }
 
     pub(crate) fn forget(&mut self, drive: DriveId) {
         self.answers.retain(|(earlier, _)| *earlier != drive);
+    }
+
+    pub(crate) fn answers(&self) -> usize {
+        self.answers.len()
     }
 
     pub(crate) fn has_heard(&self, drive: DriveId) -> bool {
@@ -140,6 +146,7 @@ impl ReadResolver {
         (agreed && chosen.spans.iter().all(|span| settled(span.version))).then_some(chosen)
     }
 
+    #[cold]
     fn resolve_each_block(&self, policy: ReadPolicy) -> Resolution {
         let (range, replicas) = (self.answers[0].1.range(), policy.slot.replica_set());
         let mut copies: Vec<_> = self.answers.iter().map(|(drive, blocks)| (*drive, blocks.iter())).collect();

@@ -13,6 +13,7 @@ use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKi
 use smallvec::SmallVec;
 
 use crate::quorum::call::QuorumCall;
+use crate::quorum::drives::Drives;
 use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
@@ -54,7 +55,7 @@ enum Stage {
     Reserving(ReserveAccess),
     /// The data is being sent. A replica that had space must store it, even if that now takes some of its
     /// reserve.
-    Storing { had_space: SmallVec<[DriveId; 4]> },
+    Storing { had_space: Drives },
 }
 
 /// How a write ended.
@@ -79,13 +80,14 @@ impl QuorumWrite {
     }
 
     pub fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
-        if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&drive) {
+        if matches!(reply.body, ReplyBody::Refused(Refusal::Corrupt)) && !self.found_corrupt.contains(&drive)
+        {
             self.found_corrupt.push(drive);
         }
-        if reply.body.is_done() {
+        if !self.stuck_fills.is_empty() && reply.body.is_done() {
             self.stuck_fills.retain(|it| *it != drive);
         }
-        if reply.body == ReplyBody::DoneBesideStuckFill {
+        if matches!(reply.body, ReplyBody::DoneBesideStuckFill) {
             self.stuck_fills.push(drive);
         }
         self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
@@ -115,10 +117,9 @@ impl QuorumWrite {
         // For a guest's write, a silent replica's earlier word is good enough. A read repair does not count
         // on such a replica, or the read would wait for it although the third could use its reserve.
         let is_awaited = |drive| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, drive);
-        let has_space = |&drive: &DriveId| {
-            (tracker.has_ample_space(drive) && is_awaited(drive)) || self.call.has_answered(drive)
-        };
-        let had_space: SmallVec<_> = self.call.slot.all_replicas().filter(has_space).collect();
+        let has_space =
+            |drive| (tracker.has_ample_space(drive) && is_awaited(drive)) || self.call.has_answered(drive);
+        let had_space = self.call.drives().filter(has_space);
         if self.call.replicas().is_write_quorum(|drive| had_space.contains(&drive)) {
             // A full replica takes a copy only after its reservation, and may never get a block that it misses now.
             let is_imminent = |drive| !had_space.contains(&drive) && self.call.expects(tracker, drive);
@@ -153,6 +154,9 @@ impl QuorumWrite {
             self.call.hand_off_unanswered(cx, tracker);
             return Some(Written::OnQuorum);
         }
+        if self.found_corrupt.is_empty() && self.call.only_awaits_answers(cx.now, tracker) {
+            return None;
+        }
         if self.is_refused(cx, tracker) {
             return Some(Written::PerhapsOnMinority);
         }
@@ -173,18 +177,12 @@ impl QuorumWrite {
                 .call
                 .replicas()
                 .is_write_quorum(|drive| self.had_space(drive) && tracker.may_answer(cx, drive));
-        let expected: SmallVec<[_; 4]> = self
-            .call
-            .slot
-            .all_replicas()
-            .filter(|&drive| {
-                self.needs_stand_in(cx, tracker, drive)
-                    .unwrap_or(needs_other_replicas || self.had_space(drive))
-            })
-            .collect();
+        let expected = self.call.drives().filter(|drive| {
+            self.needs_stand_in(cx, tracker, drive).unwrap_or(needs_other_replicas || self.had_space(drive))
+        });
         let kind = |drive| cause.kind(expected.contains(&drive));
         let undialled = self.undialled(cx, tracker);
-        for drive in self.call.slot.all_replicas() {
+        for drive in self.call.drives() {
             if Some(drive) == undialled {
                 tracker.dial_in_turn(cx, drive);
             } else {
@@ -236,7 +234,7 @@ impl QuorumWrite {
 
     /// Whether no replica of the slot is known to have ample space.
     fn is_nearly_full(&self, tracker: &ReplicaTracker) -> bool {
-        !self.call.slot.all_replicas().any(|drive| tracker.has_ample_space(drive))
+        !self.call.drives().iter().any(|&drive| tracker.has_ample_space(drive))
     }
 
     fn had_space(&self, drive: DriveId) -> bool {
@@ -245,8 +243,13 @@ impl QuorumWrite {
 
     /// Whether so many replicas are full that no write quorum is left among those worth waiting for.
     fn is_refused(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        self.call.has_full_replica() && self.lacks_quorum_with_space(cx, tracker)
+    }
+
+    #[cold]
+    fn lacks_quorum_with_space(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let call = &self.call;
-        let is_asked = |drive| call.slot.all_replicas().any(|it| it == drive);
+        let is_asked = |drive| call.drives().contains(&drive);
         let is_awaited = |drive| match (self.write.cause, &self.stage) {
             (WriteCause::OptionalRepair, _)
             | (WriteCause::RequiredRepair(_) | WriteCause::Transfer(_), Stage::Reserving(_)) => {

@@ -43,13 +43,11 @@ impl ReplicaTracker {
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {
-        let overdue = self
-            .sent
-            .iter_from(self.prompt_from.0)
-            .next()
-            .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
-        let forgotten = self.sent.first().map(|(_, sent)| sent.at + cx.tuning.forget);
-        [overdue, forgotten, self.service_at].into_iter().flatten().fold(Time::NEVER, Time::min)
+        let service_at = self.service_at.unwrap_or(Time::NEVER);
+        let Some((_, oldest)) = self.sent.first() else { return service_at };
+        let prompt = self.sent.first_from(self.prompt_from.0);
+        let overdue_at = prompt.map_or(Time::NEVER, |(_, sent)| sent.at + self.latency.hedge_delay(cx));
+        overdue_at.min(oldest.at + cx.tuning.forget).min(service_at)
     }
 
     pub fn disconnect(&mut self, cx: &Context, drive: DriveId) {

@@ -20,7 +20,9 @@ use paddock_membership::Overtaken;
 
 use paddock_types::{DriveId, Epoch, SlotId, Time};
 use paddock_wire::{Class, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
+use rustc_hash::FxHashMap;
 
+pub(crate) use self::standing::Outlook;
 pub use self::standing::Promptness;
 use crate::numbered::Numbered;
 use crate::quorum::health::{Health, Latency};
@@ -54,7 +56,7 @@ pub struct OperationId(pub u64);
 
 #[derive(Debug, Default)]
 pub struct ReplicaTracker {
-    replicas: BTreeMap<DriveId, TrackedReplica>,
+    replicas: FxHashMap<DriveId, TrackedReplica>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
     sent: Numbered<Sent>,
     /// Requests that were taken for lost, and no longer count against a window. Their answers are still
@@ -390,7 +392,7 @@ impl ReplicaTracker {
             _ => {}
         }
         let has_room = replica.is_window_half_empty(cx) && replica.transit.is_half_empty();
-        if !replica.health.is_down() && has_room {
+        if !replica.waiting.is_empty() && !replica.health.is_down() && has_room {
             self.woken.extend(replica.take_waiting());
         }
         match sent.purpose {
@@ -425,6 +427,7 @@ impl ReplicaTracker {
     pub fn install(&mut self, cx: &Context) {
         self.begin_slow_starts(cx);
         let Context { now, view, .. } = cx;
+        #[expect(clippy::iter_over_hash_type, reason = "each replica is changed by itself")]
         for (&drive, replica) in &mut self.replicas {
             let rejoin_epoch = view.drive(drive).map(|record| record.rejoin_epoch).unwrap_or_default();
             if replica.space.1 < rejoin_epoch {
@@ -481,8 +484,8 @@ impl ReplicaTracker {
     fn take(&mut self, id: RequestId) -> Option<Sent> {
         let sent = self.sent.remove(id.0)?;
         // Skips the answered requests now. Otherwise every call of `deadline` would have to step over them.
-        self.prompt_from =
-            self.sent.iter_from(self.prompt_from.0).next().map_or(self.next_id, |(id, _)| RequestId(id));
+        let next = self.sent.first_from(self.prompt_from.0);
+        self.prompt_from = next.map_or(self.next_id, |(id, _)| RequestId(id));
         let replica = self.replicas.entry(sent.drive).or_default();
         replica.unanswered_bytes -= sent.bytes;
         self.unanswered_bytes -= sent.bytes;
@@ -510,6 +513,7 @@ impl ReplicaTracker {
         assert_eq!(self.unanswered_bytes, unanswered, "the sum of the windows is wrong");
         assert!(self.prompt_from <= self.next_id && self.lost.len() <= MAX_LOST_REQUESTS);
         assert!(self.needs_service.is_empty() || self.service_at.is_some(), "pings and hints have no timer");
+        #[expect(clippy::iter_over_hash_type, reason = "it changes nothing")]
         for (drive, replica) in &self.replicas {
             if !replica.hints.is_empty() || !replica.waiting.is_empty() {
                 assert!(cx.view.is_present(*drive), "hints or operations wait for an absent node");

@@ -1,5 +1,6 @@
 //! What an operation wants to know of a replica when it chooses whom to ask, and whom to wait for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use paddock_gateway_types::Context;
@@ -21,15 +22,30 @@ pub enum Promptness {
     Down,
 }
 
+/// What a read goes by when it chooses a replica.
+pub(crate) struct Outlook {
+    pub promptness: Promptness,
+    /// A request would leave together with an earlier one.
+    pub has_batch: bool,
+    pub unanswered_bytes: usize,
+}
+
 impl ReplicaTracker {
-    pub(crate) fn promptness(&self, now: Time, drive: DriveId) -> Promptness {
-        let Some(replica) = self.replicas.get(&drive) else { return Promptness::Prompt };
-        match replica.health {
+    pub(crate) fn outlook(&self, now: Time, drive: DriveId) -> Outlook {
+        let Some(replica) = self.replicas.get(&drive) else {
+            return Outlook { promptness: Promptness::Prompt, has_batch: false, unanswered_bytes: 0 };
+        };
+        let promptness = match replica.health {
             Health::Down | Health::Failed => Promptness::Down,
             Health::Overdue | Health::PingOverdue => Promptness::Overdue,
             Health::Responsive if now < replica.avoid_until => Promptness::Avoided,
             Health::Responsive => Promptness::Prompt,
-        }
+        };
+        Outlook { promptness, has_batch: replica.asked_at == now, unanswered_bytes: replica.unanswered_bytes }
+    }
+
+    pub(crate) fn promptness(&self, now: Time, drive: DriveId) -> Promptness {
+        self.outlook(now, drive).promptness
     }
 
     /// How long a busy disk's request and this reply to it have been on the way. Ask before the reply is received.
@@ -77,10 +93,8 @@ impl ReplicaTracker {
 
     /// The replicas that have not answered since a request became overdue.
     pub fn late_replicas(&self) -> impl Iterator<Item = DriveId> {
-        self.replicas
-            .iter()
-            .filter(|(_, replica)| replica.health != Health::Responsive)
-            .map(|(&drive, _)| drive)
+        let late = self.replicas.iter().filter(|(_, replica)| replica.health != Health::Responsive);
+        BTreeSet::from_iter(late.map(|(&drive, _)| drive)).into_iter()
     }
 
     /// No earlier request is still on the link to the drive.
@@ -115,10 +129,5 @@ impl ReplicaTracker {
 
     pub(crate) fn was_full(&self, drive: DriveId) -> bool {
         self.replicas.get(&drive).is_some_and(|replica| replica.space.0 == Space::Full)
-    }
-
-    /// Whether a request for `node` would leave together with an earlier one.
-    pub(crate) fn has_batch(&self, now: Time, drive: DriveId) -> bool {
-        self.replicas.get(&drive).is_some_and(|replica| replica.asked_at == now)
     }
 }
