@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use virtio_queue::DescriptorChain;
-use vm_memory::{Bytes, GuestAddress, GuestMemory, Permissions};
+use vm_memory::{Bytes, GuestAddress, GuestMemory, GuestMemoryMmap, Permissions, VolatileSlice};
 
 use crate::{Memory, QueueError};
 
@@ -28,7 +28,7 @@ pub(crate) struct Buffers {
 
 impl Chain {
     pub(crate) fn copy(
-        chain: DescriptorChain<Memory>,
+        chain: DescriptorChain<&GuestMemoryMmap>,
         memory: &Memory,
         max_descriptors: usize,
     ) -> Result<Self, QueueError> {
@@ -58,12 +58,19 @@ impl Buffers {
     }
 
     fn push(&mut self, address: GuestAddress, length: u32) -> Result<(), QueueError> {
-        if !self.memory.check_range(address, length as usize, Permissions::ReadWrite) {
+        if self.in_one_region(address, length as usize).is_none()
+            && !self.memory.check_range(address, length as usize, Permissions::ReadWrite)
+        {
             return Err(QueueError::OutsideMemory);
         }
         self.segments.push((address, length));
         self.bytes += u64::from(length);
         Ok(())
+    }
+
+    /// Nearly every buffer is. The calls that can cross regions take five times as many instructions.
+    fn in_one_region(&self, address: GuestAddress, bytes: usize) -> Option<VolatileSlice<'_>> {
+        vm_memory::GuestMemoryBackend::get_slice(self.memory.as_ref(), address, bytes).ok()
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -74,7 +81,10 @@ impl Buffers {
     pub(crate) fn read(&self, offset: u64, mut data: &mut [u8]) -> Result<(), QueueError> {
         for (address, length) in self.ranges(offset, data.len()) {
             let part = data.split_off_mut(..length as usize).expect("the ranges add up to the data at most");
-            self.memory.read_slice(part, address).map_err(|_| QueueError::OutsideMemory)?;
+            match self.in_one_region(address, part.len()) {
+                Some(slice) => _ = slice.copy_to(part),
+                None => self.memory.read_slice(part, address).map_err(|_| QueueError::OutsideMemory)?,
+            }
         }
         if data.is_empty() { Ok(()) } else { Err(QueueError::ShortRequest) }
     }
@@ -102,7 +112,10 @@ impl Buffers {
                     (address, free_bytes) = (start, length as usize);
                 }
                 let (part, rest) = piece.split_at(piece.len().min(free_bytes));
-                self.memory.write_slice(part, address).map_err(|_| QueueError::OutsideMemory)?;
+                match self.in_one_region(address, part.len()) {
+                    Some(slice) => slice.copy_from(part),
+                    None => self.memory.write_slice(part, address).map_err(|_| QueueError::OutsideMemory)?,
+                }
                 address.0 += part.len() as u64;
                 free_bytes -= part.len();
                 piece = rest;
