@@ -69,8 +69,9 @@ impl Thread {
     /// Returns once every worker of the pool has ended.
     pub(crate) fn run(mut self, stopwatch: &Stopwatch) {
         let mut events = Events::with_capacity(1024);
+        let mut ended = self.clock.now();
         while !self.has_ended {
-            self.wait(&mut events);
+            self.wait(&mut events, ended);
             let began = self.clock.now();
             let mut now = began;
             stopwatch.start(now);
@@ -87,21 +88,25 @@ impl Thread {
             }
             self.take_events(now, &events);
             self.turn(now);
-            self.period.worked += self.clock.now() - began;
+            ended = self.clock.now();
+            self.period.worked += ended - began;
             stopwatch.stop();
         }
     }
 
-    fn wait(&mut self, events: &mut Events) {
-        let began = self.clock.now();
-        let workers = || self.workers.iter().flatten();
-        let links = self.router.links.timeout().map_or(Time::NEVER, |timeout| began + timeout);
-        let deadline = workers().map(|worker| worker.due_at).fold(links, Time::min);
-        let poll_until = workers().map(|worker| worker.poll_until()).fold(Time::ZERO, Time::max);
-        let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
-        polled.expect("cannot poll for events");
+    fn wait(&mut self, events: &mut Events, mut now: Time) {
+        let mut deadline = self.router.links.timeout().map_or(Time::NEVER, |timeout| now + timeout);
+        let mut poll_until = Time::ZERO;
+        for worker in self.workers.iter().flatten() {
+            (deadline, poll_until) = (deadline.min(worker.due_at), poll_until.max(worker.poll_until()));
+        }
+        events.clear();
+        if now < poll_until.min(deadline) {
+            let polled = self.poller.poll(&mut self.poll, events, self.clock, poll_until.min(deadline));
+            now = polled.expect("cannot poll for events");
+        }
         if events.is_empty() {
-            let timeout = self.clock.timeout(deadline, None);
+            let timeout = (deadline != Time::NEVER).then(|| deadline - now);
             paddock_event_loop::wait(&mut self.poll, events, timeout).expect("cannot wait for events");
         }
     }
