@@ -1,8 +1,8 @@
 //! Which thread runs which workers, and whose links carry their requests.
 //!
 //! One busy thread costs far less than several that keep falling asleep, and its links carry fuller batches. So workers
-//! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker whose large
-//! requests saturate a thread gets *carriers*: idle threads that encrypt, send and receive for it.
+//! share a thread until it is saturated, or until a deep queue would hold up a shallow one. A worker whose
+//! queue saturates a thread gets *carriers*: idle threads that encrypt, send and receive for it.
 
 use std::time::Duration;
 
@@ -18,8 +18,6 @@ const BUSY_PERCENT: u32 = 65;
 const MARGIN_PERCENT: u32 = 10;
 /// A carrier is given up if the other threads would then be no busier than this. A stream loads its carriers by turns.
 const CARRIER_PERCENT: u32 = 60;
-/// For requests that are smaller on average, handing them to a carrier costs more than sending them.
-const LARGE_BYTES: usize = 32 << 10;
 /// How long a thread must have been needless before it is given up.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A worker has a deep queue if its requests hold this much memory on average, in two periods in a row.
@@ -53,7 +51,8 @@ pub(crate) struct Orders {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Demand {
     held_bytes: usize,
-    has_large_requests: bool,
+    /// A lone request would only wait for its carriers to wake.
+    has_several_requests: bool,
     held_since: Time,
     /// The integral of `held_bytes` over the period so far.
     byte_micros: u128,
@@ -89,7 +88,7 @@ impl Demand {
         (self.held_bytes, self.held_since) = (held_bytes, now);
         if held_bytes > 0 {
             self.active_until = now + ACTIVE_FOR;
-            self.has_large_requests = held_bytes >= requests.max(1) * LARGE_BYTES;
+            self.has_several_requests = requests > 1;
         }
         let length = now - self.period_began;
         if length >= PERIOD {
@@ -199,7 +198,7 @@ impl Packing {
         let load: u32 = carriers.iter().chain([&thread]).map(|&it| self.mean_load(now, it)).sum();
         let senders = if carriers.is_empty() { &[thread][..] } else { carriers };
         let wanted = match self.workers_of(thread, |it| it.is_active(now))[..] {
-            [only] if self.workers[only].is_some_and(|it| it.demand.has_large_requests) => {
+            [only] if self.workers[only].is_some_and(|it| it.demand.has_several_requests) => {
                 if senders.iter().any(|&it| self.load(now, it) >= SATURATED_PERCENT) {
                     carriers.len() + 1
                 } else {
@@ -311,7 +310,7 @@ mod tests {
         fn new() -> Self {
             let mut packing = Packing::new(4);
             assert_eq!([0, 1, 2, 3].map(|worker| packing.add(worker)), [0; 4]);
-            Self { packing, now: Time::ZERO, requests: 1 }
+            Self { packing, now: Time::ZERO, requests: 8 }
         }
 
         /// Runs for so many periods, in which carriers take nine tenths of their threads' work. Returns each worker's
@@ -386,8 +385,8 @@ mod tests {
     }
 
     #[test]
-    fn neither_short_bursts_nor_one_disk_s_small_requests_get_further_threads() {
-        let mut host = Host { requests: 256, ..Host::new() };
+    fn neither_short_bursts_nor_lone_requests_get_further_threads() {
+        let mut host = Host { requests: 1, ..Host::new() };
         assert_eq!(host.run(100, [IDLE, (150, DEEP), IDLE, IDLE]), ([0; 4], 0));
         for (periods, percent) in [(2, 10), (2, 40)].repeat(20) {
             assert_eq!(host.run(periods, [(percent, DEEP); 4]), ([0; 4], 0));

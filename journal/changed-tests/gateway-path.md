@@ -1,0 +1,7 @@
+# Tests that changed when carriers began to take small requests
+
+No fault test changed. [The entry](../gateway-path.md) has the figures.
+
+| Was | Is |
+| --- | --- |
+| `neither_short_bursts_nor_one_disk_s_small_requests_get_further_threads` | `neither_short_bursts_nor_lone_requests_get_further_threads`. The rule itself has changed: a deep queue of small requests now gets carriers, and one large request at a time gets none. |
