@@ -143,12 +143,14 @@ impl Io {
     }
 }
 
+/// Bytes that were read, end to end.
+pub type Data = SmallVec<[Bytes; 1]>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// The write is durable on a write quorum.
+    /// The write is durable on a write quorum, or all of the read's data has gone out in [pieces](crate::Output::Piece).
     Done,
-    /// The bytes read, end to end.
-    Data(SmallVec<[Bytes; 1]>),
+    Data(Data),
     Extents(Vec<Extent>),
 }
 

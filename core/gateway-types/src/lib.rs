@@ -10,7 +10,7 @@ mod tuning;
 mod wait;
 
 pub use context::Context;
-pub use io::{ClientId, Ending, Export, Extent, Fate, Io, IoError, Outcome};
+pub use io::{ClientId, Data, Ending, Export, Extent, Fate, Io, IoError, Outcome};
 pub use open_error::OpenError;
 pub use output::Output;
 pub use proposals::Proposals;

@@ -6,7 +6,7 @@ use paddock_membership::{Entry, Event, Subject};
 use paddock_types::{DriveId, NodeId, Position};
 use paddock_wire::Request;
 
-use crate::{ClientId, Export, IoError, OpenError, Outcome};
+use crate::{ClientId, Data, Export, IoError, OpenError, Outcome};
 
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -29,6 +29,14 @@ pub enum Output {
     Opened {
         client: ClientId,
         result: Result<Export, OpenError>,
+    },
+    /// Some of a read's data, which begins `at` bytes into the request. Only a client that has asked for pieces gets them,
+    /// in any order. Unless the read fails, they cover it, and its result is then [`Outcome::Done`].
+    Piece {
+        client: ClientId,
+        tag: u64,
+        at: u32,
+        data: Data,
     },
     Done {
         client: ClientId,

@@ -20,6 +20,6 @@ mod probes;
 pub use gateway::{Gateway, Legacy, Standing};
 pub use paddock_admission::Arrival;
 pub use paddock_gateway_types::{
-    CallStatus, ClientId, Ending, Export, Extent, Fairness, Fate, Io, IoError, Need, OpenError, Outcome,
-    Output, Tuning, Wait, WaitReason,
+    CallStatus, ClientId, Data, Ending, Export, Extent, Fairness, Fate, Io, IoError, Need, OpenError,
+    Outcome, Output, Tuning, Wait, WaitReason,
 };

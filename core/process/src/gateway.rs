@@ -1,6 +1,6 @@
 //! Where a gateway's outputs go, and which background jobs the gateway inside a node must start.
 
-use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome, Output};
+use paddock_gateway::{ClientId, Data, Export, Gateway, IoError, OpenError, Outcome, Output};
 use paddock_membership::NodeJob;
 use paddock_types::{DriveId, Time};
 use paddock_wire::Request;
@@ -13,6 +13,7 @@ pub enum GatewayEffect {
     Request { to: DriveId, request: Request },
     ToControl(ControlRequest),
     Opened { client: ClientId, result: Result<Export, OpenError> },
+    Piece { client: ClientId, tag: u64, at: u32, data: Data },
     Done { client: ClientId, tag: u64, result: Result<Outcome, IoError> },
     Superseded { client: ClientId, tag: u64 },
 }
@@ -28,6 +29,7 @@ impl From<Output> for GatewayEffect {
             Output::Hold(subject) => Self::ToControl(ControlRequest::Hold(subject)),
             Output::Release(subject) => Self::ToControl(ControlRequest::Release(subject)),
             Output::Opened { client, result } => Self::Opened { client, result },
+            Output::Piece { client, tag, at, data } => Self::Piece { client, tag, at, data },
             Output::Done { client, tag, result } => Self::Done { client, tag, result },
             Output::Superseded { client, tag } => Self::Superseded { client, tag },
         }

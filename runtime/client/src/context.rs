@@ -78,6 +78,10 @@ impl WorkerResources {
         self.in_flight.iter().map(|(_, request)| (request.client, request.started))
     }
 
+    pub(crate) fn tag_of(&self, ticket: usize) -> usize {
+        self.in_flight[ticket].tag
+    }
+
     pub(crate) fn client_of(&self, ticket: usize) -> ClientId {
         self.in_flight[ticket].client
     }

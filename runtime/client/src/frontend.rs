@@ -12,7 +12,9 @@ use mio::{Registry, Token};
 use paddock_succession::saved;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{ClientContext, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Process, Time};
+use crate::{
+    ClientContext, Data, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Process, Time,
+};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -77,6 +79,15 @@ pub trait Frontend: Send {
     /// Takes the result of the I/O that was submitted under `tag`. A request that is served in several parts
     /// returns its next part, which is submitted under the same tag and is not admitted again.
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io>;
+
+    /// Whether the data of a large read is to come to [`put_piece`](Self::put_piece), as it arrives.
+    fn takes_pieces(&self) -> bool {
+        false
+    }
+
+    /// Takes the data that begins `at` bytes into the read which was submitted under `tag`. The read may still fail. If
+    /// not, it completes with [`Outcome::Done`].
+    fn put_piece(&mut self, _tag: usize, _at: u32, _: &Data) {}
 
     /// Sends some of the replies, and releases their memory. Called after every `receive` and `complete`.
     /// Returns whether more could be sent at once, without waiting for an event.

@@ -48,7 +48,7 @@ pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready,
 pub use guest::{Denial, Guest};
 pub use inbox::{Inbox, Inboxes};
 pub use lookup::Lookup;
-pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, Legacy, OpenError, Outcome};
+pub use paddock_gateway::{Data, Ending, Export, Extent, Io, IoError, Legacy, OpenError, Outcome};
 pub use paddock_membership::{
     BadToken, CopyId, Excerpt, ExportStatus, Key, Process, Program, Subject, Token, TokenId, View,
 };

@@ -216,6 +216,7 @@ impl Worker {
         while let Some(output) = self.core.poll(now) {
             match output.into() {
                 GatewayEffect::Request { to, request } => send(to, request),
+                GatewayEffect::Piece { tag, at, data, .. } => self.clients.put_piece(tag, at, &data),
                 GatewayEffect::Done { tag, result, .. } => {
                     self.clients.done(now, &mut self.core, tag, result)
                 }

@@ -3,7 +3,7 @@
 //! The guest can change that memory at any time. So each byte is read only once, and a value that was checked is
 //! never fetched again.
 
-use paddock_gateway::{Export, Io, IoError, Outcome};
+use paddock_gateway::{Data, Export, Io, IoError, Outcome};
 use paddock_types::{RequestCost, part_bytes};
 use virtio_bindings::virtio_blk::*;
 
@@ -123,7 +123,7 @@ impl Request {
     ) -> Result<Progress, QueueError> {
         let Ok(outcome) = result else { return self.answer(VIRTIO_BLK_S_IOERR, 0, log) };
         if let Outcome::Data(pieces) = outcome {
-            self.put(self.done_bytes.into(), &pieces, log)?;
+            self.put_piece(0, &pieces, log)?;
         }
         let (BlkOp::Read { offset, length }
         | BlkOp::Write { offset, length }
@@ -133,6 +133,11 @@ impl Request {
         };
         self.done_bytes += self.next_range(offset, length).1;
         self.part(offset, length, log)
+    }
+
+    /// `at` counts from the start of the part that is under way.
+    pub(crate) fn put_piece(&self, at: u32, data: &Data, log: &DirtyLog) -> Result<(), QueueError> {
+        self.put(u64::from(self.done_bytes) + u64::from(at), data, log)
     }
 
     /// The offset and the length of the first part of this range that is not done.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use paddock_gateway_types::{ClientId, Context, Extent, Io, IoError, Outcome};
+use paddock_gateway_types::{ClientId, Context, Data, Extent, Io, IoError, Outcome};
 use paddock_quorum_io::object_map::coverage::Coverage;
 use paddock_quorum_io::operation::piece::{GuestData, MapUse, Piece, PieceResult, Purpose};
 use paddock_quorum_io::operation::target::IoTarget;
@@ -197,6 +197,22 @@ impl GuestRequest {
         self.parts[part].weight
     }
 
+    pub(crate) fn has_several_parts(&self) -> bool {
+        self.parts.len() > 1
+    }
+
+    /// Takes the data that a piece of a read has found, and says where in the request it begins. Call this for every piece or
+    /// for none.
+    pub(crate) fn take_data(&mut self, part: usize) -> Option<(u32, Data)> {
+        let Part { order, ref wanted, ref mut result, .. } = self.parts[part];
+        let Some(Ok(PieceResult::Blocks(blocks))) = result else { return None };
+        let mut data = Data::new();
+        let outcome = append_data(&mut data, blocks, wanted);
+        (*result, self.outcome) = (Some(outcome.map(|()| PieceResult::Done)), Outcome::Done);
+        let at: usize = self.parts.iter().filter(|it| it.order < order).map(|it| it.wanted.len()).sum();
+        outcome.is_ok().then(|| (at.try_into().expect("it is within the request"), data))
+    }
+
     pub(crate) fn is_complete(&self) -> bool {
         self.remaining == 0
     }
@@ -213,12 +229,7 @@ impl GuestRequest {
                     }
                     append_extent(extents, wanted.len().try_into().expect("it is part of the request"), true);
                 }
-                // The data may have waited for long, for its repair or for the other pieces.
-                (_, PieceResult::Blocks(blocks)) if !blocks.matches_checksum() => {
-                    tracing::error!("a read has failed, because its data has changed in this host's memory");
-                    return Err(IoError::Damaged);
-                }
-                (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, wanted),
+                (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, wanted)?,
                 (Outcome::Extents(extents), PieceResult::Zeroes(zeroes)) => {
                     append_extents(extents, &zeroes, wanted)
                 }
@@ -298,7 +309,12 @@ fn clip(part: Range<usize>, wanted: &Range<usize>) -> Option<Range<usize>> {
     (start < end).then(|| start - part.start..end - part.start)
 }
 
-fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<usize>) {
+fn append_data(out: &mut Data, blocks: &Blocks, wanted: &Range<usize>) -> Result<(), IoError> {
+    // The data may have waited for long, for its repair or for the other pieces.
+    if !blocks.matches_checksum() {
+        tracing::error!("a read has failed, because its data has changed in this host's memory");
+        return Err(IoError::Damaged);
+    }
     let (mut at, mut data_at) = (0, 0);
     for run in blocks.spans.chunk_by(|a, b| a.version.has_data() == b.version.has_data()) {
         let length = run.iter().map(|span| usize::from(span.count) * BLOCK_BYTES).sum::<usize>();
@@ -312,6 +328,7 @@ fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<u
         at += length;
         data_at += if has_data { length } else { 0 };
     }
+    Ok(())
 }
 
 fn append_extents(out: &mut Vec<Extent>, zeroes: &[bool], wanted: &Range<usize>) {

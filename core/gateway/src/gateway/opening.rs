@@ -21,6 +21,8 @@ pub(super) struct Client {
     /// `Some` while it is a standby on its writer's host. It has the requests from its first write on.
     pub(super) held: Option<Vec<(u64, Io)>>,
     pub(super) has_written: bool,
+    /// See [`Gateway::send_pieces_to`].
+    pub(super) takes_pieces: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
     /// The disk's generation when the connection was admitted.
@@ -72,6 +74,7 @@ impl Gateway {
                 may_write: false,
                 held: None,
                 has_written: false,
+                takes_pieces: false,
                 has_left: false,
                 admitted_in: Generation::default(),
                 is_overtaken: false,

@@ -24,7 +24,7 @@ use crate::open_disks::OpenDisks;
 use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::{
-    ClientContext, Disconnect, Ending, Environment, Export, Frontend, Guest, IoError, Key, OpenError,
+    ClientContext, Data, Disconnect, Ending, Environment, Export, Frontend, Guest, IoError, Key, OpenError,
     Outcome, PendingClient, ReadBarrier, ReceiveStatus, Time, keys,
 };
 
@@ -287,6 +287,9 @@ impl Clients {
         match result {
             Ok(export) => match pending.accept(name, export) {
                 Ok(frontend) => {
+                    if frontend.takes_pieces() {
+                        core.send_pieces_to(id);
+                    }
                     client.stage = Stage::Open(frontend);
                     if !self.finish_inheriting(now, core, key, export) {
                         self.clients[key].size = export.size;
@@ -368,6 +371,14 @@ impl Clients {
         }
         self.may_receive |= self.resources.budget.has_hit_quota();
         self.must_poll |= std::mem::take(&mut self.resources.must_poll);
+    }
+
+    pub(crate) fn put_piece(&mut self, ticket: u64, at: u32, data: &Data) {
+        let ticket = ticket.try_into().expect("a ticket is a key");
+        let key = key_of(self.resources.client_of(ticket));
+        if let Stage::Open(frontend) = &mut self.clients[key].stage {
+            frontend.put_piece(self.resources.tag_of(ticket), at, data);
+        }
     }
 
     /// Takes the core's answer to one I/O.
