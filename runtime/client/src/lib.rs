@@ -14,15 +14,6 @@
 //! The library knows no guest protocol, and changes no process-wide state: it installs no signal handler,
 //! raises no limit and never ends the process. What it needs from its process is listed in [`Environment`].
 
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static KNOB: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *KNOB
-    }};
-}
-
 mod budget;
 mod clients;
 mod context;

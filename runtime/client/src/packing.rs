@@ -198,7 +198,6 @@ impl Packing {
         let load: u32 = carriers.iter().chain([&thread]).map(|&it| self.mean_load(now, it)).sum();
         let senders = if carriers.is_empty() { &[thread][..] } else { carriers };
         let wanted = match self.workers_of(thread, |it| it.is_active(now))[..] {
-            [_] if knob!("PK_CARRIERS", 9) != 9 => knob!("PK_CARRIERS", 9),
             [only] if self.workers[only].is_some_and(|it| it.demand.has_several_requests) => {
                 if senders.iter().any(|&it| self.load(now, it) >= SATURATED_PERCENT) {
                     carriers.len() + 1

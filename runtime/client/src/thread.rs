@@ -96,7 +96,7 @@ impl Thread {
 
     fn wait(&mut self, events: &mut Events, mut now: Time) {
         let mut deadline = self.router.links.timeout().map_or(Time::NEVER, |timeout| now + timeout);
-        let mut poll_until = now + Duration::from_micros(knob!("PK_POLL", 0) as u64);
+        let mut poll_until = Time::ZERO;
         for worker in self.workers.iter().flatten() {
             (deadline, poll_until) = (deadline.min(worker.due_at), poll_until.max(worker.poll_until()));
         }

@@ -85,7 +85,7 @@ impl Worker {
             demand: Demand::default(),
             events: Events::with_capacity(1024),
             views: environment.views().subscribe(move || waker.wake()),
-            core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning { read_piece_blocks: knob!("PK_PIECE", 64) as u16, ..Tuning::default() }),
+            core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning::default()),
             clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
             _alive: alive,
             report_at: Time::NEVER,
