@@ -33,8 +33,8 @@ pub struct QuorumCall {
     slot_id: SlotId,
     pub slot: Slot,
     /// These two follow from the slot.
-    replicas: ReplicaSet,
-    drives: Drives,
+    pub(super) replicas: ReplicaSet,
+    pub(super) drives: Drives,
     /// The tracker may have the operation among those that wait for a replica.
     has_waited: bool,
     entries: SmallVec<[ReplicaCall; MAX_REPLICAS]>,
