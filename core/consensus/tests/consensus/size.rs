@@ -1,5 +1,7 @@
 //! What grows with the years and with the number of nodes, and what must not.
 
+use std::collections::BTreeSet;
+
 use paddock_consensus::Tuning;
 use paddock_membership::{Event, GatewayProcess, Key, KeyReport, Process, Step};
 use paddock_types::GatewayId;
@@ -38,6 +40,19 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
     let epochs = cluster.process(sleeper).control.epochs();
     assert_eq!(epochs.len(), tuning.history_epochs);
     assert_eq!(epochs, cluster.process(0).control.epochs());
+}
+
+#[test]
+fn a_cold_start_s_arrivals_fill_few_entries() {
+    const NODES: usize = 40;
+    // A batch holds about four arrivals, as one of the real size holds 166 of hosts with twelve drives.
+    let mut cluster = Cluster::new(1, NODES, 5, Tuning { batch_bytes: 600, ..Tuning::default() });
+    cluster.kill(cluster.all());
+    cluster.start(cluster.all());
+    cluster.settle(seconds(20));
+
+    let rejoins = BTreeSet::from_iter(cluster.newest.members().map(|(_, member)| member.rejoin_epoch));
+    assert!(rejoins.len() <= 4, "the nodes rejoined in {rejoins:?}");
 }
 
 #[test]
