@@ -34,6 +34,8 @@ struct SeatFacts {
     is_missed: bool,
     is_sound: bool,
     is_plain: bool,
+    /// Its home drive is no target any more, so the slot is to move.
+    is_to_move: bool,
 }
 
 impl Topology {
@@ -111,7 +113,7 @@ impl Topology {
         let facts = [facts_of(slot.seats[0]), facts_of(slot.seats[1]), facts_of(slot.seats[2])];
         let is_plain = slot.moving.is_none() && facts.iter().all(|it| it.is_plain);
         (0..ReplicaSet::COPIES).find_map(|nth| {
-            let blocks_move = |it: &DriveId| self.would_block_move(id, slot.seats[nth].drive, *it);
+            let blocks_move = |it: &DriveId| facts[nth].is_to_move && self.would_block_move(id, *it);
             let is_crowded = slot.seats[nth].stand_in.is_some_and(|it| spares.is_crowded(it))
                 && self.needs_cover(slot.seats[nth].drive);
             let stand_in = (facts[nth].wants_stand_in || is_crowded)
@@ -133,6 +135,7 @@ impl Topology {
             is_missed: self.is_missed(seat),
             is_sound: self.is_sound(seat),
             is_plain: self.has(PLAIN_ABSENCES) && seat.is_at_home() && !self.has_lost_data_on(seat.drive),
+            is_to_move: self.has(UNPLANNED_STAND_INS) && !self.is_target(seat.drive),
         }
     }
 
@@ -145,11 +148,8 @@ impl Topology {
         }
     }
 
-    /// Whether the home drive is to give its seat up, and the stand-in is in a zone to which the slot is to move.
-    fn would_block_move(&self, slot: SlotId, home: DriveId, stand_in: DriveId) -> bool {
-        if !self.has(UNPLANNED_STAND_INS) || self.is_target(home) {
-            return false;
-        }
+    /// Whether the stand-in is in a zone to which the slot is to move.
+    fn would_block_move(&self, slot: SlotId, stand_in: DriveId) -> bool {
         let homes = self.replicas_of(slot);
         let is_new = |node: &NodeId| homes.into_iter().flatten().all(|it| it.host() != *node);
         let mut incoming = self.target_nodes(slot, homes).into_iter().flatten().filter(is_new);
