@@ -66,3 +66,11 @@ None of 530,706 reads was wrong, among 979,882 writes. No operator was needed, a
 | another host sends 200 ms late, and its drive does 50 operations a second | **142 ms** | 102 ms |
 
 In the two trials with a loss of power, the longest stall came 5 to 6 s after the first host's return. The second failure itself cost under 50 ms.
+
+## The main job at full size
+
+**Where does the time go among 1,000 nodes of 12 drives, with 200,000 disks and 250,000 operations a second?** One machine is [nearly full at rest](cost-at-rest.md#at-full-size) with 600 nodes of one drive, and fails in its first wave.
+It cannot say which of the costs that grow with the cluster matter when nodes do not share cores. A node of that size needs about 1 GiB with its stores, so the nodes alone need eight such machines' memory.
+
+A hundred hosts of 8 cores with ten nodes each, and fifty of 4 cores with one gateway each, are the fewest that leave a control thread about one core. Seven hosts first rehearse the steps, to learn what the tunnels carry.
+[Where the time goes](where-the-time-goes.md) has the answer.

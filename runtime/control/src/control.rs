@@ -155,6 +155,9 @@ impl<M: ControlMachine> ControlThread<M> {
     fn handle(&mut self, now: Time, input: ToControl) {
         match input {
             ToControl::Request(ControlRequest::Rejoin { .. }) => debug!("asks for an epoch, to arrive"),
+            ToControl::Request(ControlRequest::Propose(
+                Event::MovesResynced { .. } | Event::Verified { .. } | Event::CaughtUp { .. },
+            )) => debug!("reports a drive's resyncs"),
             ToControl::Goodbye => debug!("asks for an epoch, to leave"),
             _ => {}
         }
@@ -240,7 +243,7 @@ impl<M: ControlMachine> ControlThread<M> {
         }
     }
 
-    /// `paddock-bench summary` parses these log lines, and the two in [`Self::handle`].
+    /// `paddock-bench summary` parses these log lines, and those in [`Self::handle`].
     fn log_epoch(&self, before: Option<&View>, view: &View) {
         let own_state = |view: &View| view.member(NodeId::of(&self.plane.name)).map(|member| member.state);
         let me = view.member(NodeId::of(&self.plane.name));

@@ -169,6 +169,11 @@ impl Latencies {
         Duration::from_micros(self.answer.value_at_quantile(quantile))
     }
 
+    /// Each latency that occurred, with how often.
+    pub fn counts_by_micros(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.answer.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value()))
+    }
+
     pub fn generator_lag(&self, quantile: f64) -> Duration {
         Duration::from_micros(self.lag.value_at_quantile(quantile))
     }

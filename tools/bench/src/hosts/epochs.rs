@@ -4,13 +4,12 @@
 //! estimated from the epochs themselves, and every time is given both with and without that correction.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+
+use super::phase::share_of;
+use super::records::{Micros, micros_of};
 
 /// The value of `PADDOCK_LOG` under which a process logs every epoch that it installs.
 pub(super) const LOG_FILTER: &str = "info,paddock_control::control=debug";
-
-/// Microseconds since 1970, by one host's clock.
-pub(super) type Micros = i64;
 
 /// Something that a node did, by the clock of its host.
 #[derive(Clone, Copy)]
@@ -74,6 +73,10 @@ impl Epochs {
         let describe = |(number, Epoch { installs, requests, new_states }): (&u64, &Epoch)| {
             let mut text =
                 format!("epoch {number} reached {} nodes in {}", installs.len(), span(installs, installs)?);
+            let mut times = Vec::from_iter(installs.iter().map(corrected));
+            times.sort_unstable();
+            let [half, most] = [50, 90].map(|percent| (share_of(&times, percent) - times[0]) / 1000);
+            text += &format!(", half in {half} and 90% in {most}");
             for (state, count) in new_states {
                 text += &format!("; {count} {state}");
             }
@@ -103,8 +106,7 @@ impl Epochs {
 
 /// The time with which a line begins.
 pub(super) fn time_of(line: &str) -> Option<Micros> {
-    let time = humantime::parse_rfc3339(line.split_whitespace().next()?).ok()?;
-    time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros().try_into().ok()
+    micros_of(humantime::parse_rfc3339(line.split_whitespace().next()?).ok()?)
 }
 
 /// The epoch that the line reports, and the node's own new state if that epoch changed it.
@@ -144,7 +146,13 @@ mod tests {
         epochs.read_log(1, &log(50, 7));
 
         let texts: Vec<_> = epochs.timeline().into_iter().map(|(_, text)| text).collect();
-        assert_eq!(texts[0], "epoch 2 reached 2 nodes in 0 ms (50 by the hosts' clocks)");
-        assert_eq!(texts[2], "epoch 4 reached 2 nodes in 7 ms (57 by the hosts' clocks)");
+        assert_eq!(
+            texts[0],
+            "epoch 2 reached 2 nodes in 0 ms (50 by the hosts' clocks), half in 0 and 90% in 0"
+        );
+        assert_eq!(
+            texts[2],
+            "epoch 4 reached 2 nodes in 7 ms (57 by the hosts' clocks), half in 0 and 90% in 7"
+        );
     }
 }

@@ -4,29 +4,38 @@
 //! by any means, in the order that docs/benchmarks.md gives. Each host records its logs and results in one folder,
 //! and [`summary`] reads a copy of all those folders.
 
+mod echo;
 mod epochs;
+mod guests;
+mod phase;
 mod processes;
+mod records;
+mod run;
 pub(crate) mod summary;
+mod watch;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use clap::Parser;
 use humantime::parse_duration;
 use paddock_admin_client::{AdminConfig, Client};
-use paddock_admin_types::{NewDisk, NewToken, Role, nbd_uri};
+use paddock_admin_types::{NewDisk, NewToken, Role, Status};
+use paddock_load::{Disks, Uri};
+use rustix::process::Signal;
 
+use self::echo::Echo;
 use self::processes::StopSignal;
+use self::records::Records;
+use crate::entries;
 use crate::error::{Error, cannot};
 use crate::system::{LARGE_DISK_BYTES, Program, process};
-use crate::{Findings, entries, load};
 
 /// Node N of a host listens on these ports plus N.
 const NODE_PORT_BASE: u16 = 7400;
@@ -35,6 +44,17 @@ const GATEWAY_METRICS_PORT: u16 = 7599;
 const TOKEN_SECONDS: u32 = 24 * 60 * 60;
 /// The file in the logs folder that says when this host's nodes were started and stopped.
 const ACTIONS_FILE: &str = "actions";
+/// An action that begins a phase is this, and the phase's name.
+const PHASE_PREFIX: &str = "phase ";
+/// The files there with the guests' latencies, each load's report, and the sampler's records.
+const GUESTS_FILE: &str = "guests.jsonl";
+const VERDICTS_FILE: &str = "verdicts.jsonl";
+const WATCH_FILE: &str = "host.jsonl";
+/// The name of every node begins with this, and that of no other process.
+const NODE_PREFIX: &str = "h";
+/// The folders that hold the process ids of the load and of the sampler.
+const LOAD_HOME: &str = "load";
+const WATCH_HOME: &str = "watch";
 
 /// Do one host's part in a benchmark on separate machines
 #[derive(Debug, clap::Args)]
@@ -48,6 +68,9 @@ docs/benchmarks.md gives the order of the steps.")]
 pub(crate) struct Args {
     #[command(flatten)]
     host: Host,
+    /// Begin a phase of this name with the step. The summary has a row for each
+    #[arg(long, value_name = "NAME")]
+    phase: Option<String>,
     #[command(subcommand)]
     step: Step,
 }
@@ -63,12 +86,18 @@ struct Host {
     /// How many zones the storage hosts are dealt into
     #[arg(long, env = "BENCH_ZONES", default_value_t = 20, value_parser = clap::value_parser!(u16).range(3..))]
     zones: u16,
+    /// How many drives each node has
+    #[arg(long, env = "BENCH_DRIVES", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    drives: u8,
     /// Where to keep configurations and data
     #[arg(long, env = "BENCH_DIR", default_value = "/dev/shm/paddock-bench", value_name = "FOLDER")]
     dir: PathBuf,
     /// Where to keep logs and results
     #[arg(long, env = "BENCH_LOGS", default_value = "logs", value_name = "FOLDER")]
     logs: PathBuf,
+    /// What the nodes and gateways log. The summary needs what the default gives
+    #[arg(long, env = "BENCH_LOG", default_value = epochs::LOG_FILTER, value_name = "FILTER")]
+    log_filter: String,
     #[command(flatten)]
     program: Program,
 }
@@ -94,12 +123,16 @@ enum Step {
     Start(Nodes),
     /// On a storage host: stop nodes
     Stop(Stop),
-    /// On a storage host: stop nodes, and start them again after a time
-    Wave {
+    /// On a storage host: freeze nodes, so that they fall silent and close no connection
+    Pause(Nodes),
+    /// On a storage host: let frozen nodes run again
+    Resume(Nodes),
+    /// On storage host 0: record the cluster's status, at intervals and for a time
+    Follow {
         #[arg(value_parser = parse_duration)]
-        away: Duration,
-        #[command(flatten)]
-        stop: Stop,
+        duration: Duration,
+        #[arg(long, default_value = "1s", value_parser = parse_duration)]
+        interval: Duration,
     },
     /// On a storage host, as root: leave all its nodes only 40% of one core, for a time
     Confine {
@@ -108,17 +141,20 @@ enum Step {
     },
     /// On a load host: set a gateway up and start it, with the token on standard input
     Gateway,
-    /// On a load host: load the disks load-HOST-1 to load-HOST-COUNT, and record the results under a label
-    Load {
-        label: String,
-        count: u32,
-        /// Options of `paddock-bench load`
-        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
-        options: Vec<String>,
+    /// On a load host: replace the gateway, while its guests stay connected
+    ReplaceGateway,
+    /// On a load host: load the disks load-HOST-1 to load-HOST-COUNT, and check every answer
+    Load(guests::Args),
+    /// On a load host: end the load, and wait for its verdict
+    EndLoad,
+    /// On every host: record where its time goes, until `clean`
+    Watch {
+        /// Time bare round trips to these hosts, which must be watched too
+        #[arg(value_name = "IP")]
+        peers: Vec<IpAddr>,
     },
-    /// Record under a label how busy the host is
-    Cpu {
-        label: String,
+    /// Only wait, as for a phase of calm
+    Rest {
         #[arg(value_parser = parse_duration)]
         duration: Duration,
     },
@@ -143,31 +179,37 @@ struct Stop {
     signal: StopSignal,
 }
 
+/// What `paddock gateway restart --json` prints.
+#[derive(serde::Deserialize)]
+struct Restarted {
+    pid: u32,
+}
+
 /// Returns whether the step succeeded.
-pub(crate) fn run(Args { host, step }: &Args) -> Result<bool, Error> {
+pub(crate) fn run(Args { host, phase, step }: &Args) -> Result<bool, Error> {
     for folder in [&host.dir, &host.logs] {
         fs::create_dir_all(folder).map_err(cannot("create", folder))?;
+    }
+    if let Some(phase) = phase {
+        host.record_action(&format!("{PHASE_PREFIX}{phase}"))?;
     }
     match step {
         Step::Found => host.found()?,
         Step::Disks { count, prefixes } => host.create_disks(*count, prefixes)?,
-        Step::Admin { arguments } => {
-            return process::succeeds(
-                host.paddock()?.arg("--config").arg(host.admin_config()).args(arguments),
-            );
-        }
+        Step::Admin { arguments } => return host.admin(arguments),
         Step::Enrol(nodes) => host.enrol(nodes)?,
         Step::Start(nodes) => host.start(nodes)?,
         Step::Stop(stop) => host.stop(stop)?,
-        Step::Wave { away, stop } => {
-            host.stop(stop)?;
-            thread::sleep(*away);
-            host.start(&stop.nodes)?;
-        }
+        Step::Pause(nodes) => host.signal("pause", nodes, Signal::STOP)?,
+        Step::Resume(nodes) => host.signal("resume", nodes, Signal::CONT)?,
+        Step::Follow { duration, interval } => host.follow(*duration, *interval)?,
         Step::Confine { duration } => processes::confine(&entries(&host.dir), *duration)?,
         Step::Gateway => host.start_gateway()?,
-        Step::Load { label, count, options } => return host.load(label, *count, options),
-        Step::Cpu { label, duration } => host.record_cpu(label, *duration)?,
+        Step::ReplaceGateway => host.replace_gateway()?,
+        Step::Load(args) => return host.load(args),
+        Step::EndLoad => processes::stop(&[host.dir.join(LOAD_HOME)], StopSignal::Term)?,
+        Step::Watch { peers } => host.watch(peers)?,
+        Step::Rest { duration } => thread::sleep(*duration),
         Step::Clean => {
             processes::stop(&entries(&host.dir), StopSignal::Kill)?;
             fs::remove_dir_all(&host.dir).map_err(cannot("remove", &host.dir))?;
@@ -178,7 +220,7 @@ pub(crate) fn run(Args { host, step }: &Args) -> Result<bool, Error> {
 
 impl Host {
     fn found(&self) -> Result<(), Error> {
-        process::run(self.describe_node(self.paddock()?.arg("init"), 1))?;
+        process::run(self.describe_node(self.paddock()?.arg("init"), 1)?)?;
         self.launch("node", &self.node_name(1))?;
         let admin = Client::open(&self.admin_config())?;
         for role in [Role::Node, Role::Gateway] {
@@ -194,6 +236,38 @@ impl Host {
         Ok(Client::open(&self.admin_config())?.create_disks(&disks)?)
     }
 
+    fn admin(&self, arguments: &[OsString]) -> Result<bool, Error> {
+        let words: Vec<_> = arguments.iter().take(2).map(|word| word.to_string_lossy()).collect();
+        let began = Instant::now();
+        let succeeded =
+            process::succeeds(self.paddock()?.arg("--config").arg(self.admin_config()).args(arguments))?;
+        let verb = if succeeded { "took" } else { "failed after" };
+        self.record_action(&format!("`{}` {verb} {:.2?}", words.join(" "), began.elapsed()))?;
+        Ok(succeeded)
+    }
+
+    fn follow(&self, duration: Duration, interval: Duration) -> Result<(), Error> {
+        let (admin, end) = (Client::open(&self.admin_config())?, Instant::now() + duration);
+        while Instant::now() < end {
+            self.record_action(&match admin.status() {
+                Ok(Status { epoch, nodes, slots, .. }) => format!(
+                    "status: epoch {epoch}; nodes: {} up, {} away, {} catching up; \
+                     slots: {} degraded, {} with a stand-in, {} moving, {} stalled",
+                    nodes.up,
+                    nodes.away,
+                    nodes.catching_up,
+                    slots.degraded,
+                    slots.with_stand_in,
+                    slots.moving,
+                    slots.stalled
+                ),
+                Err(_) => "status: no answer".to_owned(),
+            })?;
+            thread::sleep(interval);
+        }
+        Ok(())
+    }
+
     /// Skips the nodes that are set up already, such as the one that founded the cluster.
     fn enrol(&self, nodes: &Nodes) -> Result<(), Error> {
         let token = self.token_file()?;
@@ -201,7 +275,7 @@ impl Host {
             if !self.dir.join(self.node_name(number)).join("node.toml").exists() {
                 let mut join = self.paddock()?;
                 join.args(["join", "node", "--token-file"]).arg(token.path());
-                process::run(self.describe_node(&mut join, number))?;
+                process::run(self.describe_node(&mut join, number)?)?;
             }
         }
         Ok(())
@@ -217,8 +291,12 @@ impl Host {
 
     fn stop(&self, Stop { nodes, signal }: &Stop) -> Result<(), Error> {
         self.record_action(&signal.to_string())?;
-        let homes: Vec<_> = nodes.numbers().map(|number| self.dir.join(self.node_name(number))).collect();
-        processes::stop(&homes, *signal)
+        processes::stop(&self.homes(nodes), *signal)
+    }
+
+    fn signal(&self, action: &str, nodes: &Nodes, signal: Signal) -> Result<(), Error> {
+        self.record_action(action)?;
+        processes::signal(&self.homes(nodes), signal).map(drop)
     }
 
     fn start_gateway(&self) -> Result<(), Error> {
@@ -229,34 +307,30 @@ impl Host {
         self.launch("gateway", &name)
     }
 
-    /// Returns whether the load met no error and no wrong answer.
-    fn load(&self, label: &str, count: u32, options: &[String]) -> Result<bool, Error> {
-        // 64 KiB in each of the first 16 objects gives every disk data in all of its slots.
-        const FIXED_OPTIONS: &str = "load --yes --span 64M --piece 64K --skew 0";
-        let socket = self.socket_of(&self.gateway_name());
-        let uris = (1..=count).map(|disk| nbd_uri(&socket, &format!("load-{}-{disk}", self.number)));
-        let words = FIXED_OPTIONS.split(' ').map(str::to_owned).chain(uris).chain(options.iter().cloned());
-        let args = load::Args::parse_from(words);
-
-        // The file is made first, so that the summary can tell a load that was cut short from one that never ran.
-        let path = self.logs.join(format!("{label}.json"));
-        let file = File::create(&path).map_err(cannot("create", &path))?;
-        let results = load::run(&args)?;
-        let json = serde_json::to_vec(&results).expect("results are plain data");
-        (&file).write_all(&json).map_err(cannot("write", &path))?;
-        Ok(results.passed())
+    fn replace_gateway(&self) -> Result<(), Error> {
+        let home = self.dir.join(self.gateway_name());
+        let mut restart = self.paddock()?;
+        restart.args(["gateway", "restart", "--json"]).arg(home.join("gateway.toml"));
+        let Restarted { pid } = process::json(&mut restart)?;
+        self.record_action("replaced its gateway")?;
+        processes::record_pid(&home, pid)
     }
 
-    /// Saves the kernel's counts of CPU time from before and after the interval.
-    fn record_cpu(&self, label: &str, duration: Duration) -> Result<(), Error> {
-        let totals = || {
-            let stat = fs::read_to_string("/proc/stat").map_err(cannot("read", Path::new("/proc/stat")))?;
-            Ok::<_, Error>(stat.lines().next().unwrap_or_default().to_owned())
-        };
-        let before = totals()?;
-        thread::sleep(duration);
-        let path = self.logs.join(format!("{label}.cpu"));
-        fs::write(&path, format!("{before}\n{}\n", totals()?)).map_err(cannot("write", &path))
+    /// Returns whether the load met no error and no wrong answer.
+    fn load(&self, args: &guests::Args) -> Result<bool, Error> {
+        processes::adopt_self(&self.dir.join(LOAD_HOME))?;
+        let socket = self.socket_of(&self.gateway_name());
+        let uris = (1..=args.count).map(|disk| Uri::unix(&socket, format!("load-{}-{disk}", self.number)));
+        let report = guests::run(args, Disks::used(uris), Records::open(self.logs.join(GUESTS_FILE))?)?;
+        Records::open(self.logs.join(VERDICTS_FILE))?.add(&report)?;
+        println!("{report}");
+        Ok(report.is_clean())
+    }
+
+    fn watch(&self, peers: &[IpAddr]) -> Result<(), Error> {
+        processes::adopt_self(&self.dir.join(WATCH_HOME))?;
+        let echo = Echo::start(self.address, peers.to_vec()).map_err(Error::Transport)?;
+        watch::run(&self.dir, &echo, Records::open(self.logs.join(WATCH_FILE))?)
     }
 
     fn record_action(&self, action: &str) -> Result<(), Error> {
@@ -272,7 +346,7 @@ impl Host {
         command
             .args([role, "run"])
             .arg(home.join(format!("{role}.toml")))
-            .env("PADDOCK_LOG", epochs::LOG_FILTER);
+            .env("PADDOCK_LOG", &self.log_filter);
         processes::launch(&mut command, &home, &self.logs.join(format!("{name}.log")))
     }
 
@@ -289,13 +363,19 @@ impl Host {
     }
 
     /// Adds the options of `paddock init` or `paddock join node`.
-    fn describe_node<'a>(&self, command: &'a mut Command, number: u16) -> &'a mut Command {
+    fn describe_node<'a>(&self, command: &'a mut Command, number: u16) -> Result<&'a mut Command, Error> {
         let name = self.node_name(number);
-        self.describe_process(command, &name, NODE_METRICS_PORT_BASE + number)
+        for drive in 1..=self.drives {
+            let folder = self.dir.join(&name).join(format!("drive-{drive}"));
+            fs::create_dir_all(&folder).map_err(cannot("create", &folder))?;
+            command.arg("--device").arg(folder);
+        }
+        Ok(self
+            .describe_process(command, &name, NODE_METRICS_PORT_BASE + number)
             .args(["--address", &SocketAddr::new(self.address, NODE_PORT_BASE + number).to_string()])
             .args(["--zone", &format!("z{}", self.number % usize::from(self.zones))])
             .args(["--capacity", "256G", "--data"])
-            .arg(self.dir.join(name).join("data"))
+            .arg(self.dir.join(name).join("data")))
     }
 
     /// Adds the options that nodes and gateways share.
@@ -324,8 +404,12 @@ impl Host {
         self.dir.join(name).join("nbd.sock")
     }
 
+    fn homes(&self, nodes: &Nodes) -> Vec<PathBuf> {
+        nodes.numbers().map(|number| self.dir.join(self.node_name(number))).collect()
+    }
+
     fn node_name(&self, number: u16) -> String {
-        format!("h{}n{number}", self.number)
+        format!("{NODE_PREFIX}{}n{number}", self.number)
     }
 
     fn gateway_name(&self) -> String {

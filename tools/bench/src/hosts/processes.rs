@@ -2,6 +2,7 @@
 //! process id in its *home*, the folder that also holds its configuration.
 
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -27,16 +28,17 @@ pub(super) fn launch(command: &mut Command, home: &Path, log: &Path) -> Result<(
     if recorded_pid(home).is_some() {
         return Ok(());
     }
-    let (child, pid_file) = (process::spawn_logged(command, log)?, home.join(PID_FILE));
-    fs::write(&pid_file, child.id().to_string()).map_err(cannot("write", &pid_file))
+    record_pid(home, process::spawn_logged(command, log)?.id())
 }
 
-/// Signals all the processes first, so that they stop together, and then waits until every one has exited.
-pub(super) fn stop(homes: &[PathBuf], signal: StopSignal) -> Result<(), Error> {
-    let signal = match signal {
-        StopSignal::Term => Signal::TERM,
-        StopSignal::Kill => Signal::KILL,
-    };
+/// Makes this process the one of `home`.
+pub(super) fn adopt_self(home: &Path) -> Result<(), Error> {
+    fs::create_dir_all(home).map_err(cannot("create", home))?;
+    record_pid(home, std::process::id())
+}
+
+/// Returns those of the processes that were running.
+pub(super) fn signal(homes: &[PathBuf], signal: Signal) -> Result<Vec<OwnedFd>, Error> {
     let pids = homes.iter().filter_map(|home| recorded_pid(home));
     let running: Vec<_> = pids.filter_map(|pid| pidfd_open(pid, PidfdFlags::empty()).ok()).collect();
     for pidfd in &running {
@@ -45,6 +47,16 @@ pub(super) fn stop(homes: &[PathBuf], signal: StopSignal) -> Result<(), Error> {
             Err(errno) => return Err(Error::Signal(errno.into())),
         }
     }
+    Ok(running)
+}
+
+/// Signals all the processes first, so that they stop together, and then waits until every one has exited.
+pub(super) fn stop(homes: &[PathBuf], how: StopSignal) -> Result<(), Error> {
+    let signal = match how {
+        StopSignal::Term => Signal::TERM,
+        StopSignal::Kill => Signal::KILL,
+    };
+    let running = self::signal(homes, signal)?;
     for pidfd in &running {
         let await_exit = || poll(&mut [PollFd::new(pidfd, PollFlags::IN)], None);
         rustix::io::retry_on_intr(await_exit).map_err(|errno| Error::Signal(errno.into()))?;
@@ -78,6 +90,11 @@ pub(super) fn confine(homes: &[PathBuf], duration: Duration) -> Result<(), Error
     Ok(())
 }
 
-fn recorded_pid(home: &Path) -> Option<Pid> {
+pub(super) fn record_pid(home: &Path, pid: u32) -> Result<(), Error> {
+    let pid_file = home.join(PID_FILE);
+    fs::write(&pid_file, pid.to_string()).map_err(cannot("write", &pid_file))
+}
+
+pub(super) fn recorded_pid(home: &Path) -> Option<Pid> {
     Pid::from_raw(fs::read_to_string(home.join(PID_FILE)).ok()?.parse().ok()?)
 }
