@@ -17,6 +17,7 @@ mod fair_shares;
 mod fencing;
 mod fill_meter;
 mod job;
+mod lull;
 mod merger;
 mod pace;
 mod reclaim;
