@@ -175,6 +175,11 @@ impl Allocator {
         self.quarantine.push_back((position, pages));
     }
 
+    /// The position of the first record whose pages are still in quarantine.
+    pub(crate) fn first_retired(&self) -> Option<u64> {
+        self.quarantine.front().map(|&(position, _)| position)
+    }
+
     /// The position of the last record whose pages are still in quarantine.
     pub(crate) fn last_retired(&self) -> Option<u64> {
         self.quarantine.back().map(|&(position, _)| position)

@@ -59,6 +59,8 @@ pub struct Store {
     upkeep: Upkeep,
     queue: Queue,
     reads: Reads,
+    /// Empty, and kept for its memory.
+    finished: Vec<Finished>,
     replies: Replies,
     /// As of the operations submitted, which may still be in the queue.
     assignments: BTreeMap<SlotId, Epoch>,
@@ -126,9 +128,10 @@ impl Store {
         if self.should_retry {
             self.advance();
         }
+        let is_read = matches!(job, Job::Op { op: Op::Read { .. }, .. });
         let (queue, mut operations) = self.operations();
         queue.push(&mut operations, job);
-        self.should_advance = true;
+        self.should_advance |= !is_read || !self.queue.is_empty();
     }
 
     fn answer(&mut self, mut read: Finished) {
@@ -148,8 +151,13 @@ impl Store {
     }
 
     fn check_reads(&mut self) {
-        for read in self.reads.check() {
-            self.answer(read);
+        if self.reads.has_unchecked() {
+            let mut finished = std::mem::take(&mut self.finished);
+            self.reads.check(&mut finished);
+            for read in finished.drain(..) {
+                self.answer(read);
+            }
+            self.finished = finished;
         }
     }
 
@@ -159,7 +167,7 @@ impl Store {
             self.check_reads();
             self.state.map.cache.begin_pass();
             self.state.is_starved = false;
-            self.upkeep.collect(&mut self.state, self.reads.oldest());
+            self.upkeep.collect(&mut self.state, &self.reads);
             self.is_preparing_scrub &= self.upkeep.checkpoints.is_in_a_hurry();
             let (queue, mut operations) = self.operations();
             queue.retry(&mut operations);
@@ -197,6 +205,7 @@ impl BlockStore for Store {
             space,
             queue: Queue::default(),
             reads: Reads::new(state.key(), settings.read_depth_bytes),
+            finished: Vec::new(),
             replies,
             assignments: state.map.index.assignments().clone(),
             relies_on: HistoryMark::default(),
@@ -346,6 +355,7 @@ impl BlockStore for Store {
     }
 
     fn poll_io(&mut self) -> Option<Io> {
+        self.check_reads();
         self.advance();
         let open_commit = self.state.log.open_commit();
         let read = |page| Action::Read { offset: page * PAGE, length: PAGE_BYTES };
@@ -392,7 +402,12 @@ impl BlockStore for Store {
                     self.reads.catch_up(&self.state.log).into_iter().for_each(|read| self.answer(read));
                 }
             }
-            Purpose::Data(piece) => self.reads.complete(piece, outcome),
+            Purpose::Data(piece) => {
+                self.reads.complete(piece, outcome);
+                // Nothing but freed pages can wait for a read.
+                self.should_retry |= self.upkeep.has_pages_to_collect(&self.state);
+                return;
+            }
             Purpose::Leaf(read) => self.state.map.finish_read(read, outcome),
             Purpose::Probe => self.state.map.cache.finish_probe(matches!(outcome, Outcome::Read(_))),
             Purpose::Growth => self.space.complete_growth(&mut self.state, &outcome),

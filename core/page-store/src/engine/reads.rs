@@ -3,7 +3,7 @@
 //! The bytes of a damaged block are fetched too, even if only versions were asked for. The fault may have passed,
 //! and they may be the last copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp,
     Tag, Version, Voucher,
 };
+use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
 use super::read_queue::ReadQueue;
@@ -75,23 +76,24 @@ pub(super) struct Finished {
 pub(super) struct Reads {
     key: DigestKey,
     depth_pages: u64,
-    open: BTreeMap<ReadId, Box<Read>>,
+    open: Slab<Read>,
     /// Those whose data has come. They are checked together, which takes half the time.
     unchecked: Vec<Read>,
-    count: u64,
     /// Those that wait for a commit, whose data may not be on the device yet.
     waiting: BTreeSet<(u64, ReadId)>,
     queue: ReadQueue<Piece>,
 }
 
-/// The log's position when the read was resolved, and its number.
-type ReadId = (Position, u64);
+/// A read's place among the open ones.
+type ReadId = usize;
 
 #[derive(Debug)]
 struct Read {
     token: u64,
     reader: Requester,
     resolved: Resolved,
+    /// The log's position when it was resolved.
+    position: Position,
     /// What has come, each with the number of fetched pages before it.
     pieces: SmallVec<[(usize, Bytes); 1]>,
     missing_pages: usize,
@@ -155,17 +157,16 @@ impl Reads {
         Self {
             key,
             depth_pages: depth_bytes.div_ceil(PAGE),
-            open: BTreeMap::new(),
+            open: Slab::new(),
             unchecked: Vec::new(),
-            count: 0,
             waiting: BTreeSet::new(),
             queue: ReadQueue::new(),
         }
     }
 
-    /// Pages that were freed at this position or later may still be read.
+    /// Pages that were freed at this position or later may still be read. It looks at every open read.
     pub(super) fn oldest(&self) -> Option<Position> {
-        self.open.first_key_value().map(|(&(position, _), _)| position)
+        self.open.iter().map(|(_, read)| read.position).min()
     }
 
     pub(super) fn begin(
@@ -175,13 +176,12 @@ impl Reads {
         reader: Requester,
         resolved: Resolved,
     ) -> Option<Finished> {
-        self.count += 1;
-        let (id, commit, missing_pages) =
-            ((state.log.position(), self.count), resolved.commit, resolved.pages().count());
-        let read = Box::new(Read {
+        let (commit, missing_pages) = (resolved.commit, resolved.pages().count());
+        let id = self.open.insert(Read {
             token,
             reader,
             resolved,
+            position: state.log.position(),
             pieces: SmallVec::new(),
             missing_pages,
             requests: 0,
@@ -189,10 +189,9 @@ impl Reads {
             has_unreadable: false,
         });
         if commit <= state.log.safe() {
-            return self.fetch(&state.log, id, read);
+            return self.fetch(&state.log, id);
         }
         self.waiting.insert((commit, id));
-        self.open.insert(id, read);
         None
     }
 
@@ -201,8 +200,7 @@ impl Reads {
         let mut finished = Vec::new();
         while self.waiting.first().is_some_and(|&(commit, _)| commit <= log.safe()) {
             let (_, id) = self.waiting.pop_first().expect("a read waits");
-            let read = self.open.remove(&id).expect("a read that waits is open");
-            finished.extend(self.fetch(log, id, read));
+            finished.extend(self.fetch(log, id));
         }
         finished
     }
@@ -214,7 +212,7 @@ impl Reads {
 
     /// A piece that fails is read again page by page, so that one bad page does not cost its neighbours.
     pub(super) fn complete(&mut self, piece: Piece, outcome: Outcome) {
-        let read = self.open.get_mut(&piece.read).expect("a piece belongs to an open read");
+        let read = &mut self.open[piece.read];
         self.queue.finish(read.reader, piece.count, self.depth_pages);
         let bytes = match outcome {
             Outcome::Read(bytes) => bytes,
@@ -237,7 +235,7 @@ impl Reads {
         read.pieces.push((piece.pages_before, bytes));
         read.missing_pages -= piece.count;
         if read.missing_pages == 0 {
-            self.unchecked.extend(self.open.remove(&piece.read).map(|read| read.joined()));
+            self.unchecked.push(self.open.remove(piece.read).joined());
         }
     }
 
@@ -246,22 +244,21 @@ impl Reads {
     }
 
     /// Finishes the reads whose data has come.
-    pub(super) fn check(&mut self) -> Vec<Finished> {
-        if self.unchecked.is_empty() {
-            return Vec::new();
-        }
+    pub(super) fn check(&mut self, finished: &mut Vec<Finished>) {
         // The checksums come first. Otherwise they would vouch for a bit that flipped after its tag was checked.
-        let checksums = Vec::from_iter(self.unchecked.iter().map(|read| Voucher::checksum(&read.pages)));
+        let checksums =
+            SmallVec::<[_; 4]>::from_iter(self.unchecked.iter().map(|read| Voucher::checksum(&read.pages)));
         let mut tags = Tag::of_each(self.key, self.unchecked.iter().flat_map(Read::fetched)).into_iter();
-        let finished =
-            iter::zip(&self.unchecked, &checksums).map(|(read, it)| read.finish(it, &mut tags)).collect();
+        for (read, checksum) in iter::zip(&self.unchecked, &checksums) {
+            finished.push(read.finish(checksum, &mut tags));
+        }
         self.unchecked.clear();
-        finished
     }
 
-    fn fetch(&mut self, log: &Log, id: ReadId, mut read: Box<Read>) -> Option<Finished> {
+    fn fetch(&mut self, log: &Log, id: ReadId) -> Option<Finished> {
+        let read = &mut self.open[id];
         if read.missing_pages == 0 {
-            return Some(read.finish(&Voucher::None, iter::empty()));
+            return Some(self.open.remove(id).finish(&Voucher::None, &mut iter::empty()));
         }
         let (pages, mut pages_before) = (SmallVec::<[_; 4]>::from_iter(read.resolved.pages()), 0);
         for run in pages.chunk_by(|&a, &b| a + 1 == b && log.carried(a).or(log.carried(b)).is_none()) {
@@ -276,9 +273,7 @@ impl Reads {
             pages_before += run.len();
         }
         if read.missing_pages == 0 {
-            self.unchecked.push(read.joined());
-        } else {
-            self.open.insert(id, read);
+            self.unchecked.push(self.open.remove(id).joined());
         }
         None
     }
@@ -288,8 +283,8 @@ impl Read {
     /// Puts the pieces end to end.
     fn joined(mut self) -> Self {
         self.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
-        self.pages = match &mem::take(&mut self.pieces)[..] {
-            [(_, only)] => only.clone(),
+        self.pages = match &mut mem::take(&mut self.pieces)[..] {
+            [(_, only)] => mem::take(only),
             pieces => Vec::from_iter(pieces.iter().map(|(_, bytes)| &bytes[..])).concat().into(),
         };
         self
@@ -315,7 +310,7 @@ impl Read {
     }
 
     /// Takes as many tags as it has [fetched](Self::fetched) blocks. `checksum` is that of its pages.
-    fn finish(&self, checksum: &Voucher, tags: impl Iterator<Item = Tag>) -> Finished {
+    fn finish(&self, checksum: &Voucher, tags: &mut dyn Iterator<Item = Tag>) -> Finished {
         let (resolved, mut fetched) = (&self.resolved, self.fetched().zip(tags));
         let (mut answer, mut verdicts) = (BlocksBuilder::new(resolved.range.start), Vec::new());
         let mut sound = SmallVec::<[_; 4]>::new();

@@ -21,6 +21,7 @@ use self::losses::LostLeaves;
 use self::tidy::Tidier;
 pub(super) use self::tidy::tidy;
 use super::Settings;
+use super::reads::Reads;
 use super::space::Space;
 use super::state::{MAX_MARGIN_PAGES, State};
 use crate::index::group::Key;
@@ -68,10 +69,11 @@ impl Upkeep {
 
     /// Does what waiting operations may need: frees the pages that no root and no read needs any more, and records
     /// the leaves that have failed.
-    pub(super) fn collect(&mut self, state: &mut State, oldest_read: Option<Position>) {
+    pub(super) fn collect(&mut self, state: &mut State, reads: &Reads) {
         if self.checkpoints.poll_covered(state) {
             self.discards.iter_mut().for_each(|discards| discards.review(&state.allocator));
         }
+        let oldest_read = self.has_pages_to_collect(state).then(|| reads.oldest()).flatten();
         let unneeded = self.checkpoints.covered().min(oldest_read.unwrap_or(Position::MAX));
         while let Some(pages) = state.allocator.pop_retired(unneeded) {
             state.allocator.release(pages.clone());
@@ -83,6 +85,11 @@ impl Upkeep {
             self.tidier.retry();
             self.leak_search.retry();
         }
+    }
+
+    /// Whether some freed pages are needed by no root, but at most by a read.
+    pub(super) fn has_pages_to_collect(&self, state: &State) -> bool {
+        state.allocator.first_retired().is_some_and(|position| position < self.checkpoints.covered())
     }
 
     /// Goes on with all that can go on.
