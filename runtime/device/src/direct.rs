@@ -31,18 +31,22 @@ pub fn bypass_page_cache(file: &File) -> io::Result<()> {
 
 /// The same bytes, in pieces that direct I/O accepts. Each part must be whole pages.
 ///
-/// A long part that is aligned stays where it is. The others are copied together, which takes the kernel less time than
+/// A part that is aligned stays where it is, if it is long or stands alone. The others are copied together, which takes the kernel less time than
 /// many short pieces would.
 pub(crate) fn aligned(parts: &[Bytes]) -> SmallVec<[Bytes; 1]> {
     let piece = |parts: &[Bytes]| match parts {
-        [part] if needs_no_copy(part) => part.clone(),
+        [part] if is_aligned(part) => part.clone(),
         _ => AlignedBuffer::concat(parts).into(),
     };
     parts.chunk_by(|one, next| !needs_no_copy(one) && !needs_no_copy(next)).map(piece).collect()
 }
 
 pub(crate) fn needs_no_copy(part: &Bytes) -> bool {
-    part.len() >= MIN_UNCOPIED_BYTES && part.as_ptr().addr().is_multiple_of(ALIGNMENT)
+    part.len() >= MIN_UNCOPIED_BYTES && is_aligned(part)
+}
+
+pub(crate) fn is_aligned(part: &Bytes) -> bool {
+    part.as_ptr().addr().is_multiple_of(ALIGNMENT)
 }
 
 /// A buffer that direct I/O accepts.

@@ -1,7 +1,7 @@
 //! Holds each result back until the commit that it depends on is safe. Until then, a crash and one bad page could make
 //! that commit look torn, and a start would drop it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use paddock_store_api::{Done, OpError};
 
@@ -11,7 +11,8 @@ pub(super) type Reply = (u64, Result<Done, OpError>);
 #[derive(Debug, Default)]
 pub(super) struct Replies {
     ready: VecDeque<Reply>,
-    waiting: BTreeMap<u64, Vec<Reply>>,
+    /// In the order of their commits.
+    waiting: VecDeque<(u64, Reply)>,
     safe: u64,
 }
 
@@ -21,13 +22,17 @@ impl Replies {
         if commit <= self.safe {
             self.ready.push_back(reply);
         } else {
-            self.waiting.entry(commit).or_default().push(reply);
+            let place =
+                self.waiting.iter().rposition(|&(other, _)| other <= commit).map_or(0, |last| last + 1);
+            self.waiting.insert(place, (commit, reply));
         }
     }
 
     pub(super) fn catch_up(&mut self, safe: u64) {
         self.safe = safe;
-        self.ready.extend(self.waiting.extract_if(..=safe, |_, _| true).flat_map(|(_, replies)| replies));
+        while let Some((_, reply)) = self.waiting.pop_front_if(|(commit, _)| *commit <= safe) {
+            self.ready.push_back(reply);
+        }
     }
 
     pub(super) fn pop(&mut self) -> Option<Reply> {

@@ -16,9 +16,6 @@ use sha2::Sha256;
 
 use super::{PAGE, Page, SUPERBLOCKS};
 
-/// Direct I/O takes a write of this length where it lies, if it is aligned. It copies a shorter one anyway.
-const MIN_ALIGNED_BYTES: usize = 16 << 10;
-
 /// All secrets of an encrypted store are derived from these two, and from its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Encryption {
@@ -65,9 +62,9 @@ impl Cipher {
             return action;
         };
         let length: usize = parts.iter().map(Bytes::len).sum();
-        let alignment = if length < MIN_ALIGNED_BYTES { 1 } else { PAGE_BYTES };
-        let mut buffer: Vec<u8> = Vec::with_capacity(length + alignment - 1);
-        let start = buffer.as_ptr().addr().wrapping_neg() % alignment;
+        // Direct I/O takes an aligned write where it lies.
+        let mut buffer: Vec<u8> = Vec::with_capacity(length + PAGE_BYTES - 1);
+        let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
         buffer.resize(start, 0);
         for (number, page) in (offset / PAGE..).zip(parts.iter().flat_map(|part| pages_of(part))) {
             if is_encrypted(number) {

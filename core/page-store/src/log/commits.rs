@@ -187,9 +187,9 @@ impl Commits {
             frame.commit = Some(Commit { number: self.closed, records, parity: self.parity(&runs), carried });
         }
         if has_frame {
-            let pages = self.ring.encode(self.ring_end, &frame);
-            self.ring_end += pages.len() as u64;
-            runs.extend(pages);
+            let (start, bytes) = (self.ring_end, self.ring.encode(self.ring_end, &frame));
+            self.ring_end += bytes.len() as u64 / PAGE;
+            runs.extend(self.ring.place(start, bytes));
         }
         let (writes, id) = (joined_writes(runs, true), self.next_flight());
         let seals = has_frame.then_some(frame.durable);

@@ -10,16 +10,19 @@
 //! In a store with [page parity](Superblock::has_page_parity), one more page follows the frame of a commit. Its piece
 //! is the sum of the others, and its index is their number. Each page says where its frame begins, so any may be lost.
 
+use std::{io, iter};
+
 use bytes::{Buf, BufMut, Bytes};
 use paddock_store_api::{OpenError, PAGE_BYTES, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::format::parity::Sector;
-use crate::format::{Key, Kind, MAX_PAGES, Page, Superblock, parity};
+use crate::format::{Key, Kind, MAX_PAGES, PAGE, Page, Superblock, parity};
 
 const CHECKSUM_BYTES: usize = 8;
 const CHECKED_END: usize = PAGE_BYTES - SECTOR_BYTES;
-pub(super) const PIECE_BYTES: usize = CHECKED_END - CHECKSUM_BYTES - 16;
+const HEAD_BYTES: usize = CHECKSUM_BYTES + 16;
+pub(super) const PIECE_BYTES: usize = CHECKED_END - HEAD_BYTES;
 /// The longest encoding of a number.
 const NUMBER_BYTES: usize = 10;
 
@@ -53,6 +56,24 @@ pub(super) struct Piece {
     index: usize,
     pages: usize,
     bytes: Bytes,
+}
+
+/// Takes a frame's bytes, and leaves zeroes for each page's head and parity.
+struct Pages(Vec<u8>);
+
+impl io::Write for Pages {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if matches!(self.0.len() % PAGE_BYTES, 0 | CHECKED_END) {
+            self.0.resize(self.0.len().next_multiple_of(PAGE_BYTES) + HEAD_BYTES, 0);
+        }
+        let count = bytes.len().min(CHECKED_END - self.0.len() % PAGE_BYTES);
+        self.0.extend_from_slice(&bytes[..count]);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The ring as one run uses it.
@@ -95,34 +116,42 @@ impl Ring {
         (5 * NUMBER_BYTES + data + records).div_ceil(PIECE_BYTES) as u64 + u64::from(self.has_page_parity)
     }
 
-    pub(super) fn encode(&self, count: u64, frame: &Frame) -> Vec<(Page, Bytes)> {
+    /// The pages of a frame that follows `count` others, end to end.
+    pub(super) fn encode(&self, count: u64, frame: &Frame) -> Bytes {
         let protected = frame.commit.as_ref().filter(|_| self.has_page_parity);
-        let mut body = Vec::with_capacity(2 * PIECE_BYTES);
+        let usual_pages = protected.map_or(1, |commit| commit.carried.len().max(1) + 2);
+        let mut body = Pages(Vec::with_capacity(usual_pages * PAGE_BYTES));
         postcard::to_io(frame, &mut body).expect("encoding into memory cannot fail");
         if let Some(commit) = protected {
             postcard::to_io(&commit.carried, &mut body).expect("encoding into memory cannot fail");
         }
-        let pages = u32::try_from(body.len().div_ceil(PIECE_BYTES)).expect("a frame fits the ring");
-        let sum = protected.map(|_| {
-            let mut sum = [0; PIECE_BYTES];
-            parity::add(&mut sum, &body);
-            sum
-        });
-        let encode_piece = |(index, piece): (u32, &[u8])| {
-            let (count, mut page) = (count + u64::from(index), Vec::with_capacity(PAGE_BYTES));
-            page.put_bytes(0, CHECKSUM_BYTES);
-            page.put_u64_le(count);
-            page.put_u32_le(index);
-            page.put_u32_le(pages);
-            page.put_slice(piece);
-            page.resize(CHECKED_END, 0);
-            let checksum = self.key.checksum(&page[CHECKSUM_BYTES..]);
+        let Pages(mut bytes) = body;
+        let pages = bytes.len().div_ceil(PAGE_BYTES);
+        bytes.resize((pages + usize::from(protected.is_some())) * PAGE_BYTES, 0);
+        if let (pieces, [sum]) = bytes.as_chunks_mut::<PAGE_BYTES>().0.split_at_mut(pages) {
+            for page in pieces {
+                parity::add(&mut sum[HEAD_BYTES..CHECKED_END], &page[HEAD_BYTES..CHECKED_END]);
+            }
+        }
+        let pages = u32::try_from(pages).expect("a frame fits the ring");
+        for (index, page) in (0_u32..).zip(bytes.as_chunks_mut::<PAGE_BYTES>().0) {
+            let mut head = &mut page[CHECKSUM_BYTES..];
+            head.put_u64_le(count + u64::from(index));
+            head.put_u32_le(index);
+            head.put_u32_le(pages);
+            let checksum = self.key.checksum(&page[CHECKSUM_BYTES..CHECKED_END]);
             page[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
-            let parity = parity::of(&page);
-            page.put_slice(&parity);
-            (self.page(count), page.into())
-        };
-        (0..).zip(body.chunks(PIECE_BYTES).chain(sum.as_ref().map(|it| &it[..]))).map(encode_piece).collect()
+            let (checked, sum) = page.split_at_mut(CHECKED_END);
+            parity::add(sum, checked);
+        }
+        bytes.into()
+    }
+
+    /// Where those pages go. The ring's end may part them.
+    pub(super) fn place(&self, count: u64, mut bytes: Bytes) -> impl Iterator<Item = (Page, Bytes)> {
+        let room = usize::try_from((self.pages - count % self.pages) * PAGE).unwrap_or(usize::MAX);
+        let rest = (bytes.len() > room).then(|| (self.first_page, bytes.split_off(room)));
+        iter::once((self.page(count), bytes)).chain(rest)
     }
 
     /// The frame that begins with the first of these pages, and its length, if all of it is there or can be rebuilt.

@@ -70,6 +70,7 @@ impl Work {
 fn lease_for(action: &Action, arena: &Arc<Arena>) -> Option<Lease> {
     match action {
         Action::Read { length, .. } => arena.lend(*length),
+        Action::Write { parts, .. } if matches!(&parts[..], [part] if direct::is_aligned(part)) => None,
         Action::Write { parts, .. } if !parts.iter().any(direct::needs_no_copy) => {
             let mut lease = arena.lend(parts.iter().map(Bytes::len).sum())?;
             let mut rest = &mut lease[..];
