@@ -18,6 +18,7 @@ mod fencing;
 mod fill_meter;
 mod job;
 mod lull;
+mod memo;
 mod merger;
 mod pace;
 mod reclaim;

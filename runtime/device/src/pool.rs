@@ -19,6 +19,7 @@ pub(crate) struct Pool {
     /// Never read: the loop is woken by each increase, and 2^64 is out of reach.
     signal: Arc<OwnedFd>,
     threads: Vec<JoinHandle<()>>,
+    unfinished: usize,
 }
 
 impl Pool {
@@ -39,12 +40,13 @@ impl Pool {
             })
         };
         let threads = (0..threads).map(spawn).collect::<io::Result<_>>()?;
-        Ok(Self { work, outcomes, signal, threads })
+        Ok(Self { work, outcomes, signal, threads, unfinished: 0 })
     }
 }
 
 impl Queue for Pool {
     fn push(&mut self, io: Io) {
+        self.unfinished += 1;
         self.work.send(io).expect("the threads live as long as the pool");
     }
 
@@ -53,7 +55,12 @@ impl Queue for Pool {
     }
 
     fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>> {
-        self.outcomes.try_recv().ok().map(|(id, outcome)| Ok((id, outcome?))).transpose()
+        if self.unfinished == 0 {
+            return Ok(None);
+        }
+        let Ok((id, outcome)) = self.outcomes.try_recv() else { return Ok(None) };
+        self.unfinished -= 1;
+        Ok(Some((id, outcome?)))
     }
 
     fn signals(&self) -> Vec<RawFd> {

@@ -35,8 +35,8 @@ impl Progress {
         self.origin.elapsed().saturating_sub(Duration::from_micros(since))
     }
 
-    pub(crate) fn start_waiting(&self) {
-        let now = self.origin.elapsed().as_micros().try_into().unwrap_or(IDLE);
+    pub(crate) fn start_waiting(&self, now: Instant) {
+        let now = (now - self.origin).as_micros().try_into().unwrap_or(IDLE);
         self.waiting_since.store(now, Ordering::Relaxed);
     }
 
