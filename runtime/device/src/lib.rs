@@ -2,7 +2,7 @@
 //! with any [`BlockStore`](paddock_store_api::BlockStore).
 //!
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
-//! [`Driver::drive_background`] just before it sleeps.
+//! [`Driver::drive_background`] just before it sleeps. It must not sleep while [`Driver::has_finished`].
 
 mod block_device;
 mod candidate;

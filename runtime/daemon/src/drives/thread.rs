@@ -19,7 +19,7 @@ use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 use paddock_replica::{Caller, Need, Tuning};
 use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, Peer, Time, Watermark};
-use paddock_wire::{Reply, Request, RequestBody};
+use paddock_wire::{Reply, ReplyBody, Request, RequestBody};
 
 use super::Drives;
 use super::drive::{DriveInput, OpenDrive};
@@ -31,6 +31,8 @@ use crate::{DaemonError, Handle};
 const DEVICE: Token = Token(1);
 /// Completed device operations can lead to further ones. After this many rounds of that, the links are served again.
 const MAX_DEVICE_ROUNDS: usize = 8;
+/// Nor do replies wait for further rounds once they have this much data. Their gateway can work on them meanwhile.
+const MAX_UNSENT_BYTES: usize = 128 << 10;
 /// So many links outlast their resyncs. In a small cluster the next resync has the same sources, and in a large one it has others.
 const KEPT_LINKS: usize = 8;
 /// After so many new links, the replica is told which have closed.
@@ -180,9 +182,8 @@ impl DriveThread {
 
     /// Takes the inputs through the replica and the device, and sends the replies. Returns false if work remains.
     fn serve(&mut self) -> Result<bool, DaemonError> {
-        let mut rounds = 0;
-        self.run_replica();
-        while rounds < MAX_DEVICE_ROUNDS {
+        let (mut rounds, mut unsent_bytes, mut is_finished) = (0, self.run_replica(), false);
+        while rounds < MAX_DEVICE_ROUNDS && unsent_bytes < MAX_UNSENT_BYTES {
             let store = self.replica.store_mut();
             let has_performed = self.driver.drive(store).map_err(DaemonError::Device)?;
             // The drive may have been replaced while this thread hung, and its note is then its successor's.
@@ -190,9 +191,10 @@ impl DriveThread {
                 return Ok(false);
             }
             if !has_performed && !store.has_done() {
+                is_finished = true;
                 break;
             }
-            self.run_replica();
+            unsent_bytes += self.run_replica();
             rounds += 1;
         }
         if !self.await_place()? {
@@ -209,7 +211,7 @@ impl DriveThread {
             }
         }
         self.links.flush();
-        Ok(rounds < MAX_DEVICE_ROUNDS)
+        Ok(is_finished)
     }
 
     /// Holds the replies back while their commits are in a file that the next start would not find. The supervisor looks
@@ -228,13 +230,16 @@ impl DriveThread {
         Ok(true)
     }
 
-    /// Gives the replica its inputs, and queues its outputs.
-    fn run_replica(&mut self) {
-        let now = self.handle.now();
+    /// Gives the replica its inputs, and queues its outputs. Returns how much data the replies among those have.
+    fn run_replica(&mut self) -> usize {
+        let (now, mut data_bytes) = (self.handle.now(), 0);
         self.replica.handle(now, self.drives.lease(), self.views.changed(), self.inputs.drain(..));
         while let Some(effect) = self.replica.poll(now) {
             match effect {
                 ReplicaEffect::Reply { link, reply } => {
+                    if let ReplyBody::Blocks(blocks) = &reply.body {
+                        data_bytes += blocks.data.len();
+                    }
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
                 ReplicaEffect::Request { to, need, request } => {
@@ -253,6 +258,7 @@ impl DriveThread {
                 }
             }
         }
+        data_bytes
     }
 
     fn write_note(&mut self) {
@@ -263,7 +269,8 @@ impl DriveThread {
     fn run_background(&mut self) -> Result<Time, DaemonError> {
         let store = self.replica.store_mut();
         if !self.driver.drive_background(store).map_err(DaemonError::Device)? {
-            return Ok(if store.has_done() { Time::ZERO } else { self.replica.deadline() });
+            let has_more = store.has_done() || self.driver.has_finished();
+            return Ok(if has_more { Time::ZERO } else { self.replica.deadline() });
         }
         // A reply may have woken another thread of this machine, which the kernel queued on this processor in the belief
         // that this thread was about to sleep. Without a yield it would wait for the whole checkpoint.

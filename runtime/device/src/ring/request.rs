@@ -19,6 +19,9 @@ use crate::file::{failed_read, write_flags};
 /// The most pieces that the kernel takes in one write.
 const MAX_PIECES: usize = 1024;
 
+/// An encrypted store must copy what is only lent to it, and decrypts a buffer of its own in place.
+const MAX_LENT_READ_BYTES: usize = 16 << 10;
+
 pub(super) struct Request {
     pub(super) id: IoId,
     work: Work,
@@ -69,7 +72,7 @@ impl Work {
 /// Memory for a read, or with a write's data.
 fn lease_for(action: &Action, arena: &Arc<Arena>) -> Option<Lease> {
     match action {
-        Action::Read { length, .. } => arena.lend(*length),
+        Action::Read { length, .. } if *length <= MAX_LENT_READ_BYTES => arena.lend(*length),
         Action::Write { parts, .. } if matches!(&parts[..], [part] if direct::is_aligned(part)) => None,
         Action::Write { parts, .. } if !parts.iter().any(direct::needs_no_copy) => {
             let mut lease = arena.lend(parts.iter().map(Bytes::len).sum())?;

@@ -65,7 +65,7 @@ impl Loop {
         while let Some((token, result)) = self.store.poll_done() {
             finished(token, result);
         }
-        let has_more = self.driver.drive_background(&mut self.store)?;
+        let has_more = self.driver.drive_background(&mut self.store)? || self.driver.has_finished();
         if !(had_results || has_more || self.store.has_done()) {
             match self.poll.poll(&mut self.events, Some(timeout)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
