@@ -26,6 +26,9 @@ impl Catalogue {
         for disk in self.disks() {
             let name = &disk.name;
             assert!(disk.generation <= self.latest_generation(), "{name} has a generation from the future");
+            assert!(self.pools().any(|(pool, _)| pool == disk.pool), "{name} is in no pool");
+            let is_in_pool = disk.pool.slots().contains(&disk.slot_of(paddock_types::ObjectIndex(0)));
+            assert!(is_in_pool, "{name} is stored outside its pool");
             self.check_layers(disk);
             if let Some(Unfinished::Clone(origin)) = disk.unfinished {
                 let is_awaited =

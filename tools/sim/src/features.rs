@@ -68,6 +68,8 @@ pub enum Feature {
     Grantors,
     /// Standalone gateways pass their connections to new processes, among the other faults.
     Successions,
+    /// Further nodes form a second pool, which has some of the disks and clones, and may fail as a whole.
+    Pools,
 }
 
 impl Feature {
@@ -80,7 +82,7 @@ impl Feature {
             Self::Streams | Self::WholeDevices | Self::MixedAims => 10,
             Self::Upgrade | Self::Project | Self::NamedLosses | Self::Grantors | Self::Successions => 8,
             Self::LongFaultPhase => 100,
-            Self::FullDrives | Self::LongRequests => 6,
+            Self::FullDrives | Self::LongRequests | Self::Pools => 6,
         }
     }
 }

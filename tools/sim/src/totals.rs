@@ -63,6 +63,9 @@ pub enum Work {
     FormatRises,
     /// The private disks that a run ends with.
     PrivateDisks,
+    /// The same for the disks of a second pool, and the clones that lie on another pool.
+    DisksInSecondPool,
+    ClonesAcrossPools,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
     /// Runs in which the trial beside a hung replica was made again: the voters needed `force-quorum`, or that
@@ -196,6 +199,8 @@ pub enum Fault {
     ProjectCommand,
     /// A gateway's process passes its connections to the next.
     Succession,
+    /// All nodes of the second pool stop, or a node joins that pool, or one is to change its pool.
+    PoolChange,
 }
 
 impl Totals {

@@ -50,6 +50,15 @@ fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fau
 }
 
 #[test]
+fn two_pools_keep_their_copies_apart_through_every_kind_of_fault() {
+    let totals = run_all(&[Feature::Pools, Feature::Snapshots], SEEDS / 4);
+    assert!(totals.faults[&Fault::PoolChange] > SEEDS / 16);
+    for work in [Work::DisksInSecondPool, Work::ClonesAcrossPools] {
+        assert!(totals.work[&work] > SEEDS / 50, "too few {work:?}");
+    }
+}
+
+#[test]
 fn single_drives_fail_and_change_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::ManyDrives], SEEDS / 2);
     assert!(totals.work[&Work::DriveFailures] > SEEDS / 16);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::{
-    Command, Disk, Event, Intent, MemberState, Move, Pass, Standing, State, Stock, View,
+    Command, Disk, Event, Intent, MemberState, Move, Pass, PoolId, Standing, State, Stock, View,
 };
 use paddock_types::{DriveId, Epoch, NodeId, Position, SlotId, Time};
 
@@ -142,9 +142,10 @@ impl LogCheck {
     /// Checks that no slot moves to another node unless a member's zone, weight, drives or eligibility has changed since
     /// the slot was placed.
     fn check_moves(&mut self, earlier: &State) -> Result<(), Violation> {
-        fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, u32, Stock)> {
+        fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, PoolId, u32, Stock)> {
             let targets = state.members().filter(|(_, member)| member.is_target());
-            targets.map(|(node, member)| (node, member.zone.as_str(), member.weight, member.stock))
+            targets
+                .map(|(node, member)| (node, member.zone.as_str(), member.pool, member.weight, member.stock))
         }
         if shape(earlier).eq(shape(&self.head)) {
             // A member may be changed and changed back between the two states. A slot that was placed in between is
@@ -223,6 +224,7 @@ fn changes_a_member(event: &Event) -> bool {
                 | Command::RemoveNode { .. }
                 | Command::SetWeight { .. }
                 | Command::SetZone { .. }
+                | Command::SetPool { .. }
                 | Command::RemoveDrive { .. },
             _
         )

@@ -67,7 +67,7 @@ fn drives(world: &World) -> Option<String> {
 fn placement(world: &World) -> Option<String> {
     let head = world.head();
     let at_target = |slot, replicas: Seats<DriveId>| {
-        head.zones_in(paddock_membership::PoolId::DEFAULT) >= 3
+        head.check_zones(head.pool_of(replicas[0])).is_ok()
             && head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
     };
     let misplaced = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, Io, IoError, Outcome};
-use paddock_membership::{Command, CopyId, Disk, Key, NewDisk, Unfinished};
+use paddock_membership::{Command, CopyId, Disk, Key, Unfinished};
 use paddock_types::{BLOCK_BYTES, DiskId, OBJECT_BYTES, Time};
 
 use super::log_reader::{LogReader, LogStep};
@@ -134,14 +134,14 @@ impl CopyLoad {
                 return world.command_anywhere(Command::purge(disk.id, true));
             }
             Some(_) if !awaits_import => (Key::Copy(copy), Stage::Opening),
-            _ if world.head().zones_in(paddock_membership::PoolId::DEFAULT) < 3 => return,
+            _ if !world.can_place(DISK) => return,
             _ => (Key::Copy(copy), Stage::AwaitsDisk),
         };
         trace!(world, Events, "the copy load starts {key:?} on {}", world.host(host).name);
         if stage == Stage::Opening {
             world.connect(host, id, DISK, key);
         } else {
-            world.command_anywhere(Command::BeginImport { new: NewDisk::new(DISK, SIZE), copy });
+            world.command_anywhere(Command::BeginImport { new: world.new_disk(DISK, SIZE), copy });
         }
         let deadline = world.now() + world.lease() * 4;
         self.client = Some(Client { id, host, key, stage, disk: None, done: 0, deadline });

@@ -270,10 +270,8 @@ impl Workload {
         plan.id = world.head().disk_named(&plan.name).map(|disk| disk.id);
         let Some(id) = plan.id else {
             let through = self.rng.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
-            if let Some((host, _)) =
-                through.filter(|_| world.head().zones_in(paddock_membership::PoolId::DEFAULT) >= 3)
-            {
-                world.command(host, Command::create_disk(&plan.name, plan.size));
+            if let Some((host, _)) = through.filter(|_| world.can_place(&plan.name)) {
+                world.command(host, Command::CreateDisk(world.new_disk(&plan.name, plan.size)));
             }
             return;
         };

@@ -30,7 +30,7 @@ use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_health::Health;
 use paddock_membership::{
-    Command, Disk, Drive, Format, Member, ReceivedReport, Reports, Slot, Standing, State,
+    Command, Disk, Drive, Format, Member, NewDisk, ReceivedReport, Reports, Slot, Standing, State,
 };
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
@@ -50,6 +50,7 @@ use crate::run::unconverged;
 use crate::setup::Setup;
 pub use crate::setup::Tunings;
 use crate::trace::{Detail, Trace};
+use crate::world::SECOND_POOL;
 pub use crate::world::{Ending, Traffic};
 use crate::world::{Observation, World};
 
@@ -222,6 +223,24 @@ impl Cluster {
         self.world.add_node(Some(format!("spare{}", self.world.hosts.len())))
     }
 
+    /// Creates the pool `second` with so many new nodes, and returns them once the cluster has settled.
+    pub fn add_pool(&mut self, nodes: usize) -> Vec<HostId> {
+        self.command(Command::CreatePool { name: SECOND_POOL.into(), drives: 1 });
+        self.wait_until(|cluster| cluster.world.second_pool().is_some());
+        let hosts = Vec::from_iter((0..nodes).map(|_| self.world.add_node_to(Some(SECOND_POOL), None)));
+        for &host in &hosts {
+            self.launch(host);
+        }
+        self.settle();
+        hosts
+    }
+
+    /// As [`Self::create_disk`], in the pool `second`.
+    pub fn create_disk_in_second_pool(&mut self, name: &str) -> Block {
+        let pool = Some(SECOND_POOL.into());
+        self.create(NewDisk { pool, ..NewDisk::new(name, OBJECT_BYTES) })
+    }
+
     /// The standalone gateway with this number, counting from 1.
     pub fn gateway(&self, number: usize) -> HostId {
         HostId(self.world.setup.nodes + number - 1)
@@ -350,7 +369,12 @@ impl Cluster {
     }
 
     pub fn create_disk_of(&mut self, name: &str, size: u64) -> Block {
-        self.command(Command::create_disk(name, size));
+        self.create(NewDisk::new(name, size))
+    }
+
+    fn create(&mut self, new: NewDisk) -> Block {
+        let name = &new.name.clone();
+        self.command(Command::CreateDisk(new));
         self.wait_until(|cluster| cluster.state().disk_named(name).is_some());
         Block { disk: self.state().disk_named(name).expect("it was just made").id, number: 0 }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_consensus::VoterState;
-use paddock_membership::{Command, Intent, MemberState, Seat, Slot, Standing};
+use paddock_membership::{Command, Intent, MemberState, PoolId, Seat, Slot, Standing};
 use paddock_types::NodeId;
 
 use crate::check::Violation;
@@ -12,6 +12,7 @@ use crate::run::Run;
 use crate::run::project::PROJECT;
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
+use crate::world::SECOND_POOL;
 use crate::world::World;
 
 impl Run {
@@ -43,8 +44,11 @@ impl Run {
             world.command(through, world.head().acceptance_of_lost_entries());
         } else if let Some(drive) = unreleased {
             world.command(through, Command::ReleaseDrive { drive });
-        } else if world.head().zones_in(paddock_membership::PoolId::DEFAULT) < 3 && is_complete(world) {
-            let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
+        } else if let Some(pool) = pool_without_three_zones(world).filter(|_| is_complete(world)) {
+            let host = world.add_node_to(
+                (pool != PoolId::DEFAULT).then_some(SECOND_POOL),
+                Some(format!("spare{}", world.hosts.len())),
+            );
             world.start(host)?;
         } else if is_complete(world) && may_accept_loss(world) {
             world.totals.add_work(Work::StallsForLoss, 1);
@@ -137,4 +141,8 @@ fn may_accept_loss(world: &World) -> bool {
     };
     let lost = world.head().lost_slots();
     !lost.is_empty() && lost.iter().all(|&slot| world.head().slot(slot).is_some_and(is_entitled))
+}
+
+fn pool_without_three_zones(world: &World) -> Option<PoolId> {
+    world.head().pools().map(|(pool, _)| pool).find(|&pool| world.head().check_zones(pool).is_err())
 }

@@ -23,7 +23,7 @@ impl SnapshotLoad {
             .rng
             .any(head.disks().filter(|disk| !disk.is_removed() && disk.unfinished.is_none()))
         {
-            _ if self.contents.is_empty() => Some(Command::create_disk(&name, OBJECT_BYTES)),
+            _ if self.contents.is_empty() => Some(Command::CreateDisk(world.new_disk(&name, OBJECT_BYTES))),
             Some(disk)
                 if self.uses_catalogue && self.contents.contains_key(&disk.name) && self.rng.one_in(3) =>
             {
@@ -33,7 +33,7 @@ impl SnapshotLoad {
             None => None,
         };
         if let (Some(host), Some(command)) = (through, command) {
-            world.command(host, command);
+            world.command(host, world.place_clone(command));
         }
     }
 

@@ -76,8 +76,8 @@ impl Vms {
     pub(super) fn operate(&mut self, world: &mut World, at: usize) {
         let head = world.head().clone();
         let command = match head.disk_named(&self.disks[at].name) {
-            None if head.zones_in(paddock_membership::PoolId::DEFAULT) < 3 => None,
-            None => Some(Command::create_disk(&self.disks[at].name, OBJECT_BYTES)),
+            None if !world.can_place(&self.disks[at].name) => None,
+            None => Some(Command::CreateDisk(world.new_disk(&self.disks[at].name, OBJECT_BYTES))),
             Some(disk) => {
                 self.draw_intervention(disk, at).and_then(|chosen| self.make(world, chosen, disk, at))
             }
