@@ -53,8 +53,10 @@ sub properties ($class) {
     };
 }
 
+# Proxmox defines `pool` itself, for Ceph and ZFS.
 sub options ($class) {
-    return { map { $_ => { optional => 1 } } qw(paddock-config paddock-socket content nodes disable shared bwlimit) };
+    my @options = qw(paddock-config paddock-socket pool content nodes disable shared bwlimit);
+    return { map { $_ => { optional => 1 } } @options };
 }
 
 # If Proxmox took the storage for a local one, it would copy a migrating VM's disks and then delete them.
@@ -67,6 +69,8 @@ sub check_config ($class, @arguments) {
 my sub setting ($scfg, $name) {
     return $scfg->{"paddock-$name"} // __PACKAGE__->properties->{"paddock-$name"}{default};
 }
+
+my sub in_pool ($scfg) { defined($scfg->{pool}) ? "--pool=$scfg->{pool}" : () }
 
 my sub command ($scfg, @words) { ('paddock', '--config', setting($scfg, 'config'), @words) }
 
@@ -230,7 +234,11 @@ sub activate_storage ($class, @) { 1 }
 
 sub status ($class, $storeid, $scfg, @) {
     my $status = paddock($scfg, 'status');
-    my ($used, $free) = (int($status->{used_bytes} / 3), $status->{writable_bytes});
+    # A node of an earlier release lists no pools.
+    my ($name, $pools) = ($scfg->{pool} // 'default', $status->{pools} // []);
+    my ($pool) = grep { $_->{name} eq $name } @$pools ? @$pools : { %$status, name => 'default' };
+    die "Paddock has no pool $name\n" if !$pool;
+    my ($used, $free) = (int($pool->{used_bytes} / 3), $pool->{writable_bytes});
     return ($used + $free, $free, $used, $status->{quorum} ? 1 : 0);
 }
 
@@ -262,7 +270,7 @@ sub volume_has_feature ($class, $scfg, $feature, $storeid, $volname, $snapshot =
 sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $name, $kibibytes, @) {
     die "Paddock's disks are raw, and not $format\n" if $format ne 'raw';
     $name = new_name($storeid, $scfg, $vmid, $name);
-    paddock($scfg, qw(disk create), disk($storeid, $name), "${kibibytes}K");
+    paddock($scfg, qw(disk create), disk($storeid, $name), "${kibibytes}K", in_pool($scfg));
     return $name;
 }
 
@@ -560,7 +568,7 @@ sub volume_import ($class, $scfg, $storeid, $input, $volname, $format, $snapshot
     eval { trust_this_host($scfg) };
     my ($bytes) = PVE::Storage::Plugin::read_common_header($input);
     my @words = (qw(disk import --raw --socket), setting($scfg, 'socket'), '--size', $bytes =~ /(\d+)/);
-    stream($scfg, $input, \*STDERR, @words, '-', disk($storeid, $volname));
+    stream($scfg, $input, \*STDERR, @words, in_pool($scfg), '-', disk($storeid, $volname));
     $class->volume_snapshot($scfg, $storeid, $volname, $BASE) if $volname =~ /^base-/;
     return "$storeid:$volname";
 }

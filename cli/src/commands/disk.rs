@@ -341,6 +341,11 @@ fn describe(
             }),
         ),
         ("pool", Some(disk.pool.clone()).filter(|pool| pool != paddock_admin_types::DEFAULT_POOL)),
+        (
+            "also reads",
+            (!disk.other_pools.is_empty())
+                .then(|| format!("the pool {}, until it is flattened", list(&disk.other_pools))),
+        ),
         ("used", disk.used_bytes.map(crate::format::size)),
         ("created", Some(date(disk.created))),
         ("labels", (!disk.labels.is_empty()).then(|| labels::describe(&disk.labels))),

@@ -49,3 +49,20 @@ fn a_volume_that_a_vm_uses_is_not_hot_plugged_on_another_host() {
     let second = Client::open(&Uri::unix(rig.process("g2").socket, "pool.vm-1-a/second"), WAIT_TIMEOUT);
     assert!(second.is_err(), "both have it");
 }
+
+#[test]
+fn a_storage_keeps_its_volumes_in_its_pool_and_shows_that_pool_s_space() {
+    const PROGRAM: &str = "my ($bin, $config) = map {/(.*)/} @ARGV; %ENV = (PATH => $bin);
+        my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', {'paddock-config' => $config, pool => 'slow'});
+        $plugin->alloc_image('hdd', $scfg, 1, 'raw', 'vm-1-a', 1024);
+        eval { $plugin->status('hdd', {%$scfg, pool => 'slwo'}) } and die 'a mistyped pool has space';
+        print(($plugin->status('hdd', $scfg))[1])";
+    let rig = small_cluster(2);
+    rig.run(&format!("dev add --nodes 6 --pool slow --dir {}", rig.dir().display()));
+    rig.settle();
+
+    let free = succeed(&mut perl(&rig, &["-MProxmox", "-MPaddockPlugin", "-e", PROGRAM]));
+
+    assert_eq!(rig.admin().disk("hdd.vm-1-a").unwrap().pool, "slow");
+    assert_eq!(free, rig.status().pool("slow").unwrap().writable_bytes.to_string());
+}

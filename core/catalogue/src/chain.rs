@@ -1,8 +1,10 @@
 //! Queries about chains of layers: which layers a read looks through, and which node runs a disk's transfer.
 
+use std::collections::BTreeSet;
 use std::iter;
 use std::ops::RangeInclusive;
 
+use paddock_placement::PoolId;
 use paddock_types::{
     DiskId, DriveId, GatewayId, Generation, LayerId, Lineage, NodeId, ObjectId, ObjectIndex, Position,
 };
@@ -66,6 +68,15 @@ impl Catalogue {
     /// The snapshot that shows through where all of `top`'s chain is unwritten, if this is a clone.
     pub fn base(&self, top: LayerId) -> Option<LayerId> {
         self.layer(self.chain(top).last()?)?.parent
+    }
+
+    /// The pools of the bases that show through a clone, without its own. It waits whenever one of those does.
+    pub fn other_pools_of(&self, disk: &Disk) -> BTreeSet<PoolId> {
+        let bases = iter::successors(self.base(disk.top), |&layer| self.base(layer));
+        bases
+            .filter_map(|base| Some(self.disk_of_layer(base)?.pool))
+            .filter(|&pool| pool != disk.pool)
+            .collect()
     }
 
     /// `top`'s chain, and the chains of all the bases that show through it.

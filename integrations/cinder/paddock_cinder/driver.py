@@ -28,6 +28,7 @@ from paddock_cinder.records import (
 
 LOG = log.getLogger(__name__)
 GIB = 1 << 30
+DEFAULT_POOL = "default"
 
 OPTIONS = [
     cfg.StrOpt(
@@ -39,6 +40,7 @@ OPTIONS = [
         "paddock_gateway",
         help="The gateway on this host, through which images are copied. By default it has the host's name.",
     ),
+    cfg.StrOpt("paddock_pool", default=DEFAULT_POOL, help="The pool of the cluster that stores this back end's volumes."),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
@@ -86,14 +88,15 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
         self._disks = Disks(Api(self.configuration.paddock_config))
         self._records = Records()
         self._gateway: str = self.configuration.paddock_gateway or socket.gethostname()
+        self._pool: str = self.configuration.paddock_pool
 
     @_reported
     def check_for_setup_error(self) -> None:
-        self._disks.api.get("/position")
+        self._space()
 
     @_reported
     def _update_volume_stats(self) -> None:
-        status = self._disks.api.get("/status")
+        status = self._space()
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "paddock",
             "vendor_name": "Paddock",
@@ -115,17 +118,17 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     @_reported
     def create_volume(self, volume: Volume) -> None:
-        self._disks.create(_new_disk(volume))
+        self._disks.create(self._new_disk(volume))
         self._apply_limits(volume)
 
     @_reported
     def create_volume_from_snapshot(self, volume: Volume, snapshot: Snapshot) -> None:
-        self._disks.clone(snapshot.volume_name, snapshot.name, _new_disk(volume))
+        self._disks.clone(snapshot.volume_name, snapshot.name, self._new_disk(volume))
         self._apply_limits(volume)
 
     @_reported
     def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
-        self._disks.clone(src_vref.name, None, _new_disk(volume))
+        self._disks.clone(src_vref.name, None, self._new_disk(volume))
         self._apply_limits(volume)
 
     @_reported
@@ -254,6 +257,20 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
                 self._disks.remove_snapshot(volume.name, UPLOAD)
             volume_utils.upload_volume(context, image_service, image_meta, raw, volume, run_as_root=False)
 
+    def _space(self) -> Json:
+        """The figures of this back end's pool. A cluster of release 0.3.0 lists none, and is all one pool."""
+        status = self._disks.api.get("/status")
+        for pool in status.get("pools", [{**status, "name": DEFAULT_POOL}]):
+            if pool["name"] == self._pool:
+                return dict(pool)
+        message = f"there is no pool {self._pool!r}"
+        raise Refused({"code": "no_such_pool", "message": message, "next": "paddock pool list, and set paddock_pool"})
+
+    def _new_disk(self, volume: Volume) -> Json:
+        """Cinder makes a clone on its source's back end, so the default pool needs no mention."""
+        new = {"name": volume.name, "size": volume.size * GIB, "labels": {"driver": "cinder"}}
+        return new if self._pool == DEFAULT_POOL else {**new, "pool": self._pool}
+
     def _apply_limits(self, volume: Volume) -> None:
         """A volume whose type has no limits keeps those that an operator has set."""
         if limits := _limits(volume.volume_type_id):
@@ -267,10 +284,6 @@ def _is_read_only(volume: Volume, connector: Json) -> bool:
     if (flag := volume.admin_metadata.get("readonly")) and len(volume.volume_attachment):
         return bool(flag == "True")
     return connector.get("mode") == "ro"
-
-
-def _new_disk(volume: Volume) -> Json:
-    return {"name": volume.name, "size": volume.size * GIB, "labels": {"driver": "cinder"}}
 
 
 def _limits(volume_type_id: str) -> Json:

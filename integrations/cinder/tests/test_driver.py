@@ -505,6 +505,24 @@ def test_the_scheduler_sees_what_is_provisioned_and_free(backend):
     assert 0 < after["free_capacity_gb"] <= after["total_capacity_gb"]
 
 
+def test_a_back_end_keeps_its_volumes_in_its_pool_and_reports_that_pool_s_space(backend, cluster):
+    cluster.dev("add --nodes 3 --pool slow")
+    group = "backend_defaults"
+    try:
+        cfg.CONF.set_override("paddock_pool", "slwo", group)
+        with pytest.raises(exception.VolumeBackendAPIException, match="there is no pool 'slwo'"):
+            Backend(cluster)
+        cfg.CONF.set_override("paddock_pool", "slow", group)
+        slow = Backend(cluster)
+    finally:
+        cfg.CONF.clear_override("paddock_pool", group)
+    volume, clone = slow.volume(pattern=1, size=2), slow.record(size=3)
+    slow.driver.create_cloned_volume(clone, volume)
+    assert [backend.disk(it)["pool"] for it in (volume, clone, backend.volume())] == ["slow", "slow", "default"]
+    assert slow.driver.get_volume_stats(refresh=True)["provisioned_capacity_gb"] == 5
+    assert slow.use(clone, "read -P 1 0 1M")
+
+
 def test_many_snapshots_and_clones_of_one_volume_in_use_can_be_asked_for_at_once(backend):
     volume = backend.volume(pattern=1)
     clones = [backend.record() for _ in range(8)]

@@ -303,3 +303,25 @@ fn a_hundred_volumes_are_created_and_attached_at_once() {
     }
     assert_eq!(cluster.client().unwrap().attachments(None, Some("g1")).unwrap().len(), 101);
 }
+
+#[test]
+fn a_class_chooses_the_pool_and_a_clone_from_another_pool_is_flattened_into_it() {
+    let site = Site::new();
+    site.cluster.ensure_pool("slow").unwrap();
+    site.cluster.await_members(&site.cluster.add_to(Some("slow"), 3).unwrap()).unwrap();
+    let in_pool = |name, pool: &str| NewVolume {
+        parameters: [("pool".into(), pool.into())].into(),
+        ..new_volume(name, 8)
+    };
+    let disk = |volume: &Volume| site.cluster.client().unwrap().disk(&volume.id).unwrap();
+
+    let archive = site.csi.create(in_pool("archive", "slow")).unwrap();
+    assert_eq!(disk(&archive).pool, "slow");
+    assert_eq!(site.csi.create(in_pool("archive", "default")).unwrap_err().code(), Code::AlreadyExists);
+    assert_eq!(site.csi.create(in_pool("other", "slwo")).unwrap_err().code(), Code::InvalidArgument);
+
+    let source = Some(Source { volume: Some(Id { id: archive.id }), snapshot: None });
+    let clone = site.csi.create(NewVolume { source, ..in_pool("clone", "default") }).unwrap();
+    until("the clone is flattened", || disk(&clone).clone_of.is_none());
+    assert_eq!(disk(&clone).pool, "default");
+}

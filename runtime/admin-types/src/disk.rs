@@ -11,6 +11,9 @@ super::json! {
         pub size: u64,
         #[serde(default = "crate::default_pool")]
         pub pool: String,
+        /// The other pools from which a clone reads until it is flattened.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub other_pools: Vec<String>,
         /// One copy of the data of the disk and its snapshots, without what a clone shares with its origin. It is given only
         /// with `usage=true`, and only if a current replica of each of the disk's slots answers.
         pub used_bytes: Option<u64>,

@@ -12,6 +12,8 @@ const LIVE_MIGRATION: &str = "liveMigration";
 
 pub(super) struct Class {
     pub(super) limits: Limits,
+    /// With `None` a new volume is in the default pool, and a clone in that of its source.
+    pub(super) pool: Option<String>,
     /// Tell an operator whose disk this is.
     pub(super) labels: BTreeMap<String, String>,
     // Off by default, because Kubernetes would then let any two pods share a volume, and the second one's first write
@@ -23,11 +25,11 @@ impl Class {
     /// Takes a class's parameters, or a volume's [`context`](Self::context).
     pub(super) fn parse(parameters: &HashMap<String, String>) -> Outcome<Self> {
         let limits = Limits { operations_per_second: None, bytes_per_second: None, burst_seconds: 1 };
-        let mut class = Self { limits, labels: BTreeMap::new(), may_migrate: false };
+        let mut class = Self { limits, pool: None, labels: BTreeMap::new(), may_migrate: false };
         for (key, value) in BTreeMap::from_iter(parameters) {
             class.set(key, value).ok_or_else(|| {
                 Status::invalid_argument(format!(
-                    "the parameter {key:?} cannot be {value:?}; there are operationsPerSecond (\"3000\"), \
+                    "the parameter {key:?} cannot be {value:?}; there are pool, operationsPerSecond (\"3000\"), \
                      bytesPerSecond (\"125M\") and {LIVE_MIGRATION} (\"true\")"
                 ))
             })?;
@@ -39,6 +41,7 @@ impl Class {
         match key {
             "operationsPerSecond" => self.limits.operations_per_second = Some(value.parse().ok()?),
             "bytesPerSecond" => self.limits.bytes_per_second = Some(paddock_units::parse_size(value).ok()?),
+            "pool" => self.pool = Some(value.into()),
             LIVE_MIGRATION => self.may_migrate = value.parse().ok()?,
             "csi.storage.k8s.io/pvc/name" => _ = self.labels.insert("claim".into(), value.into()),
             "csi.storage.k8s.io/pvc/namespace" => _ = self.labels.insert("namespace".into(), value.into()),

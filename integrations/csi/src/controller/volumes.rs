@@ -1,6 +1,5 @@
 //! Creating, cloning, growing and deleting volumes.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use paddock_admin_types::{Disk, NewClone, NewDisk, Removal, SnapshotsFate};
@@ -34,17 +33,23 @@ impl Controller {
             .extend(source.snapshot.iter().chain(&source.volume).map(|it| (SOURCE.into(), it.id.clone())));
         let disk = match self.find(|client| client.disk(&name))? {
             Some(earlier) => earlier,
-            None => self.create_disk(name, &sizes, &source, class.labels.clone())?,
+            None => self.create_disk(name, &sizes, &source, &class)?,
         };
         let id = disk.exact_name();
-        if !sizes.contains(&disk.size) || disk.labels.get(SOURCE) != class.labels.get(SOURCE) {
+        let is_elsewhere = class.pool.as_ref().is_some_and(|pool| *pool != disk.pool);
+        if is_elsewhere || !sizes.contains(&disk.size) || disk.labels.get(SOURCE) != class.labels.get(SOURCE)
+        {
             return Err(Status::already_exists(format!(
-                "the disk {} exists, with another size or source",
+                "the disk {} exists, with another size, source or pool",
                 disk.name
             )));
         }
         if disk.unfinished.is_some() {
             await_seal(&id, || Ok(self.ask(|client| client.disk(&id))?.unfinished.is_none().then_some(())))?;
+        }
+        // A clone would otherwise be as slow as its source's pool, and stall with it.
+        if class.pool.is_some() && !self.ask(|client| client.disk(&id))?.other_pools.is_empty() {
+            self.ask(|client| client.flatten(&id))?;
         }
         if class.has_limits() {
             self.ask(|client| client.limit_disk(&id, &class.limits))?;
@@ -64,8 +69,9 @@ impl Controller {
         name: String,
         sizes: &RangeInclusive<u64>,
         source: &Source,
-        labels: BTreeMap<String, String>,
+        class: &Class,
     ) -> Outcome<Disk> {
+        let (labels, pool) = (class.labels.clone(), class.pool.clone());
         let (disk, snapshot, source_bytes) = match (&source.snapshot, &source.volume) {
             (Some(Id { id }), _) => {
                 let found = self
@@ -78,9 +84,7 @@ impl Controller {
             }
             (None, None) => {
                 let size = if *sizes.start() == 0 { DEFAULT_BYTES.min(*sizes.end()) } else { *sizes.start() };
-                return self.ask(|client| {
-                    client.create_labelled_disk(&NewDisk { labels, ..NewDisk::new(name, size) })
-                });
+                return self.ask(|client| client.create_labelled_disk(&NewDisk { name, size, labels, pool }));
             }
         };
         if source_bytes > *sizes.end() {
@@ -88,7 +92,7 @@ impl Controller {
                 "a clone has at least the {source_bytes} bytes of its source"
             )));
         }
-        let clone = NewClone { name, size: Some(source_bytes.max(*sizes.start())), labels, pool: None };
+        let clone = NewClone { name, size: Some(source_bytes.max(*sizes.start())), labels, pool };
         self.ask(|client| client.create_clone(&disk, snapshot.as_deref(), &clone))
     }
 

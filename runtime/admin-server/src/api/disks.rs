@@ -301,6 +301,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         id: disk.id.0,
         size: disk.size,
         pool: view.pool_name(disk.pool).to_owned(),
+        other_pools: view.other_pools_of(disk).into_iter().map(|it| view.pool_name(it).to_owned()).collect(),
         used_bytes: used.by_disk(disk),
         created: disk.created_at,
         labels: describe_labels(&disk.labels),
