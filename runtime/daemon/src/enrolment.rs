@@ -17,7 +17,7 @@ use paddock_membership::{
 use paddock_net::Directory;
 use paddock_net::enrolment::{Enrolled, PoolFacts, Proof, Refusal, Request};
 use paddock_process::contacts_for_new_host;
-use paddock_types::NodeId;
+use paddock_types::{NodeId, Peer};
 use tokio::time::timeout;
 use tracing::info;
 
@@ -26,6 +26,8 @@ use crate::shared::Shared;
 
 /// Less than the listener allows for a whole enrolment.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host joins without the speed of its pool, if the voters take longer to tell that.
+const REPORTS_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) async fn issue(
     shared: &Shared,
@@ -64,16 +66,27 @@ pub(crate) async fn issue(
         .filter_map(|(node, it)| Some((shared.plane.views.address(node)?.ip(), it.zone.clone())))
         .collect();
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
-    let pools = if role == Role::Node { describe_pools(&view, name) } else { Vec::new() };
+    let pools = if role == Role::Node { describe_pools(shared, &view, name).await } else { Vec::new() };
     Ok(Enrolled { grant, contacts, zones, pools })
 }
 
-fn describe_pools(view: &View, joining: &str) -> Vec<PoolFacts> {
+async fn describe_pools(shared: &Shared, view: &View, joining: &str) -> Vec<PoolFacts> {
+    let status = timeout(REPORTS_TIMEOUT, shared.plane.quorum_status()).await.ok().and_then(Result::ok);
+    let median_in = |pool| {
+        let is_of_pool =
+            |peer| matches!(peer, Peer::Node(node) if view.member(node).is_some_and(|it| it.pool == pool));
+        let heard = status.iter().flat_map(|it| &it.heard).filter(|it| is_of_pool(it.peer));
+        let paces = heard.flat_map(|it| it.report.stores.values()).filter_map(|store| store.pace);
+        let mut micros = Vec::from_iter(paces.map(|pace| pace.latency_micros));
+        micros.sort_unstable();
+        micros.get(micros.len() / 2).copied()
+    };
     let member = view.member_named(joining).filter(|&(node, _)| !view.has_left_for_good(node));
     let describe = |(pool, name): (_, &str)| PoolFacts {
         name: name.to_owned(),
         has_the_node: member.is_some_and(|(_, it)| it.pool == pool),
-        read_micros: None,
+        has_disks: view.slots_in(pool).next().is_some(),
+        request_micros: median_in(pool),
     };
     view.pools().map(describe).collect()
 }

@@ -67,8 +67,10 @@ pub struct PoolFacts {
     pub name: String,
     /// A node of the new one's name is in it, and has not been removed.
     pub has_the_node: bool,
-    /// The median of how long its drives take for a read, if any has been timed.
-    pub read_micros: Option<u32>,
+    /// It has disks, which a slow node would slow down.
+    pub has_disks: bool,
+    /// The median of how long its drives take for a guest's request. `None` while it serves none.
+    pub request_micros: Option<u32>,
 }
 
 /// What a host has once it has enrolled. See [`Enrolled`].

@@ -10,6 +10,7 @@ mod rooted;
 mod run;
 mod service;
 mod setup;
+mod speed;
 mod storage;
 mod zone;
 

@@ -17,7 +17,7 @@ use serde_json::json;
 use super::draft::Draft;
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
-use super::{DEFAULT_FOLDER, absolute, pool, zone};
+use super::{DEFAULT_FOLDER, absolute, pool, speed, zone};
 use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::commands::recovery::WholeCopies;
 use crate::context::{Context, Outcome, failed, spinner};
@@ -339,6 +339,9 @@ impl Host {
             Outcome::Ok(NodeConfig { zone, pool, ..node })
         };
         let node = node.map(place).transpose()?;
+        if let Some(warning) = node.as_ref().and_then(|node| speed::warning(name, node, &pools)) {
+            remark!("{warning}");
+        }
         let storage_note =
             node.as_ref().zip(storage.as_ref()).map(|(node, it)| it.describe(&node.data)).unwrap_or_default();
         if let Some(storage) = storage {
