@@ -140,6 +140,9 @@ struct Restore {
     /// Add this to the name of each disk of the group
     #[arg(long, value_name = "TEXT", conflicts_with_all = ["disk", "list"], allow_hyphen_values = true)]
     suffix: Option<String>,
+    /// The pool of the new disks, if not that of the old ones
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// A night that the scripts of release 0.3.0 have put into this store
     #[arg(long, value_name = "DISK/ID/NIGHT.list", conflicts_with_all = ["at", "point", "cluster"])]
     list: Option<String>,
@@ -207,7 +210,7 @@ impl Args {
                 let (points, disks) = (count(verified.points, "point"), count(verified.disks, "disk"));
                 context.show(&verified, format!("verified {points} of {disks}"));
             }
-            Command::Restore(restore) => restore.run(context, &backups()?, &cluster()?)?,
+            Command::Restore(restore) => restore.run(context, &backups()?, cluster()?)?,
             Command::Forget(Forget { runner: Some(runner), .. }) => {
                 context.client()?.forget_backup_runner(&runner)?;
                 context
@@ -265,8 +268,9 @@ impl Init {
 }
 
 impl Restore {
-    fn run(self, context: &Context, backups: &Backups, cluster: &Disks) -> Outcome {
-        let selection = Selection::from(self.which);
+    fn run(self, context: &Context, backups: &Backups, mut cluster: Disks) -> Outcome {
+        cluster.pool = self.pool;
+        let (selection, cluster) = (Selection::from(self.which), &cluster);
         let line = |Restored { name, from, .. }: &Restored| match from {
             Some(from) => format!("restored {name} as of {}, from the point {}", date(from.time), from.point),
             None => format!("restored {name}"),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use paddock_admin_types::{Disk, Kind, Limits, Problem, Snapshot};
+use paddock_admin_types::{DEFAULT_POOL, Disk, Kind, Limits, Problem, Snapshot};
 use paddock_diff::{Checksum, Privacy, Settings};
 
 use crate::config::MANUAL;
@@ -51,7 +51,8 @@ pub fn settings_of(disk: &Disk) -> Settings {
         Disk { private: true, .. } => Privacy::Private,
         _ => Privacy::Open,
     };
-    Settings { labels: disk.labels.clone(), privacy, operations_per_second, bytes_per_second, burst_seconds }
+    let (labels, pool) = (disk.labels.clone(), Some(disk.pool.clone()).filter(|it| it != DEFAULT_POOL));
+    Settings { labels, privacy, operations_per_second, bytes_per_second, burst_seconds, pool }
 }
 
 pub fn limits_of(settings: &Settings) -> Limits {

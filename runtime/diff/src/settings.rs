@@ -13,6 +13,8 @@ pub struct Settings {
     pub operations_per_second: Option<u64>,
     pub bytes_per_second: Option<u64>,
     pub burst_seconds: u64,
+    /// `None` stands for the default pool.
+    pub pool: Option<String>,
 }
 
 /// Which gateways may open the disk.

@@ -18,6 +18,8 @@ use crate::context::{Context, Outcome, Reporting};
 pub(crate) struct Disks {
     admin: Client,
     socket: PathBuf,
+    /// For restored disks, in place of the pools that they had.
+    pub(crate) pool: Option<String>,
 }
 
 /// Keeps the store's own account of a failure, which an import would put down to a bad file.
@@ -29,7 +31,7 @@ struct FromStore<'a> {
 impl Disks {
     pub(crate) fn open(context: &Context, socket: Option<PathBuf>) -> Outcome<Self> {
         let admin = context.client()?;
-        Ok(Self { socket: socket.unwrap_or_else(|| admin.socket().to_owned()), admin })
+        Ok(Self { socket: socket.unwrap_or_else(|| admin.socket().to_owned()), admin, pool: None })
     }
 
     fn copier(&self) -> Copier<'_> {
@@ -39,6 +41,7 @@ impl Disks {
             socket,
             id,
             labels: NewLabels::default(),
+            pool: self.pool.clone(),
             mark: None,
             reporting: Reporting::BarOrLog,
         }

@@ -198,7 +198,7 @@ impl Copier<'_> {
             return Err(Problem::new(Kind::Invalid, "wrong_size", message)
                 .next("leave out --size; for a larger disk, run paddock disk grow afterwards"));
         }
-        let restored = self.settings_to_restore(backup.header());
+        let restored = self.settings_to_restore(backup.header())?;
         let imported =
             self.fill_new_disk(name, &restored.new_disk(backup.header().size()), |disk, listed| {
                 restored.before_writing(self.admin, listed)?;
@@ -218,7 +218,12 @@ impl Copier<'_> {
 
     /// The disk for an image, which has no settings of its own.
     pub(super) fn new_image(&self, size: u64) -> NewImport {
-        NewImport { size: in_sectors(size), labels: self.labels.clone().into(), private: false, pool: None }
+        NewImport {
+            size: in_sectors(size),
+            labels: self.labels.clone().into(),
+            private: false,
+            pool: self.pool.clone(),
+        }
     }
 
     /// Creates an unfinished disk, and has `fill` write and finish it. Removes it if that fails.

@@ -1,4 +1,4 @@
-//! Gives a restored disk the project, labels, limits and privacy that its backup has.
+//! Gives a restored disk the pool, project, labels, limits and privacy that its backup has.
 //!
 //! A backup is only a file, which anybody may have made. So each setting is restored by an ordinary command, which the
 //! cluster checks against the caller's credential.
@@ -19,7 +19,7 @@ pub(super) struct Restored {
 
 impl Copier<'_> {
     /// A project's credential restores into its own project, and the command's labels replace the backup's.
-    pub(super) fn settings_to_restore(&self, header: &Header) -> Restored {
+    pub(super) fn settings_to_restore(&self, header: &Header) -> Outcome<Restored> {
         let kept = if let Header::Full(Full { settings, .. }) = header { settings.clone() } else { None };
         let mut restored = Restored {
             is_default: kept.is_none(),
@@ -29,7 +29,18 @@ impl Copier<'_> {
         let labels = &mut restored.settings.labels;
         labels.extend(self.admin.project().map(|project| ("project".to_owned(), project.to_owned())));
         labels.append(&mut self.labels.clone().into());
-        restored
+        restored.settings.pool = self.pool_to_restore(restored.settings.pool.take())?;
+        Ok(restored)
+    }
+
+    /// The cluster that replaces a lost one may have other pools, which must not hold up a restore.
+    fn pool_to_restore(&self, kept: Option<String>) -> Outcome<Option<String>> {
+        let Some(kept) = kept.filter(|_| self.pool.is_none()) else { return Ok(self.pool.clone()) };
+        let exists = self.admin.pools()?.iter().any(|it| it.name == kept);
+        if !exists {
+            remark!("note: this cluster has no pool {kept:?}, so the disk goes to the default one");
+        }
+        Ok(exists.then_some(kept))
     }
 
     /// Adds the way out for a disk from a backup without settings, which no project's trust can open.
@@ -51,7 +62,7 @@ impl Restored {
             size,
             labels: self.settings.labels.clone(),
             private: self.settings.privacy != Privacy::Open,
-            pool: None,
+            pool: self.settings.pool.clone(),
         }
     }
 

@@ -103,3 +103,20 @@ fn a_crafted_backup_gives_a_project_no_open_disk_and_none_in_another_project() {
     }
     assert_eq!(rig.admin().disks().unwrap().len(), 1);
 }
+
+#[test]
+fn a_disk_comes_back_in_its_pool_or_the_one_that_is_named_and_else_in_the_default_one() {
+    let rig = small_cluster(1);
+    rig.run(&format!("dev add --nodes 3 --pool slow --dir {}", rig.dir().display()));
+    let script = "paddock disk create db 4M --pool slow; paddock disk export db - | cat > db.full
+        paddock disk import db.full same; paddock disk import db.full named --pool default
+        ! paddock disk import db.full mistyped --pool slwo || exit 1
+        head -c 1M /dev/zero > image.raw; paddock disk import image.raw image --pool slow";
+    succeed(&mut bash(&rig, script));
+    let pool_of = |rig: &Rig, name| rig.admin().disk(name).unwrap().pool;
+    assert_eq!(["same", "named", "image"].map(|name| pool_of(&rig, name)), ["slow", "default", "slow"]);
+
+    let other = small_cluster(1);
+    succeed(other.command("disk import").arg(rig.dir().join("db.full")).arg("db"));
+    assert_eq!(pool_of(&other, "db"), "default");
+}
