@@ -33,6 +33,7 @@ mod old_data;
 mod operations;
 mod ownership;
 mod package;
+mod pools;
 mod projects;
 mod proxmox;
 mod pytest;

@@ -1,6 +1,8 @@
 //! Measures what a planned wave and a dead zone cost the event log, among 1,000 hosts of 12 drives in zones of 50.
 //!
-//! `cargo run --release -p paddock-membership --example wave [HOSTS DRIVES ZONE DISKS]`
+//! `cargo run --release -p paddock-membership --example wave [HOSTS DRIVES ZONE DISKS [NTH]]`
+//!
+//! With `NTH`, every such host and disk is in a second pool.
 #![allow(clippy::disallowed_methods, reason = "a measurement needs a clock")]
 
 #[path = "../tests/cluster/mod.rs"]
@@ -18,9 +20,9 @@ const ENTRY_WORK: usize = 1 << 17;
 const MANY_MOVES: usize = 2048;
 
 fn main() {
-    let sizes = Vec::from_iter(std::env::args().skip(1).map(|it| it.parse().expect("a size is a number")));
-    let [hosts, drives, zone, disks] = sizes.try_into().unwrap_or([1000, 12, 50, 200_000]);
-    let mut cluster = fleet(hosts, drives, zone, disks);
+    let mut sizes = std::env::args().skip(1).map(|it| it.parse().expect("a size is a number"));
+    let [hosts, drives, zone, disks] = [1000, 12, 50, 200_000].map(|usual| sizes.next().unwrap_or(usual));
+    let mut cluster = fleet(hosts, drives, zone, disks, sizes.next());
     let names = Vec::from_iter((1..=zone).map(|host| format!("n{host}")));
     let nodes = Vec::from_iter(names.iter().map(|name| id(name)));
     let command = |cluster: &Cluster, command| vec![Event::command(command, cluster.state.position())];
@@ -46,16 +48,26 @@ fn main() {
     play("a zone dies", &mut cluster, |it| names.iter().map(|name| it.departure(name)).collect());
 }
 
-fn fleet(hosts: usize, drives: usize, zone: usize, disks: usize) -> Cluster {
+fn fleet(hosts: usize, drives: usize, zone: usize, disks: usize, nth: Option<usize>) -> Cluster {
     let mut cluster = Cluster::new(0, 0);
+    if let Some(nth) = nth {
+        let drives = (hosts * drives / nth).try_into().unwrap();
+        cluster.command(Command::CreatePool { name: "second".into(), drives }).unwrap();
+    }
+    let pool_of =
+        |i: usize| if nth.is_some_and(|nth| i.is_multiple_of(nth)) { "second" } else { DEFAULT_POOL };
     for host in 1..=hosts {
         (1..=drives).for_each(|drive| _ = cluster.store(&format!("n{host}/{drive}")));
-        cluster.join(&format!("n{host}"), &format!("z{}", host.div_ceil(zone)));
+        cluster.join_pool(&format!("n{host}"), &format!("z{}", host.div_ceil(zone)), pool_of(host)).unwrap();
     }
     // A command that names too old a position is refused.
     for first in (0..disks).step_by(1000) {
         let seen = cluster.state.position();
-        let create = |i| Event::command(Command::create_disk(&format!("vm-{i}"), 50 * GIB), seen);
+        let create = |i| {
+            let disk =
+                NewDisk { pool: Some(pool_of(i).into()), ..NewDisk::new(&format!("vm-{i}"), 50 * GIB) };
+            Event::command(Command::CreateDisk(disk), seen)
+        };
         cluster.order_all((first..disks.min(first + 1000)).map(create).collect());
     }
     assert_eq!(cluster.state.disks().count(), disks);

@@ -84,6 +84,26 @@ fn virsh_moves_a_running_guest_s_disk_out_to_a_file_and_into_a_new_disk() {
     assert!(!host.console().contains("I/O error"));
 }
 
+#[test]
+fn virsh_moves_a_running_guest_s_disk_to_another_pool() {
+    let rig = cluster_with_images(&Options { nodes: 3, ..options() });
+    rig.run(&format!("dev add --nodes 3 --pool slow --dir {}", rig.dir().display()));
+    let host = Host::start(&rig, "g1");
+    host.create_guest(&rig);
+    host.keeps_working();
+
+    rig.run("disk create new 256M --pool slow");
+    let issued: Value =
+        rig.json(&format!("attachment create new --host g1 --socket {}", host.socket(&rig).display()));
+    fs::write(host.home.join("disk.xml"), issued["libvirt"].as_str().unwrap()).unwrap();
+    succeed(&mut host.virsh("blockcopy vm vdb --xml disk.xml --reuse-external --transient-job --pivot"));
+    until("the old disk is free", || rig.attempt("disk remove root --yes --purge").status.success());
+    host.keeps_working();
+
+    assert!(rig.replicas("new", 0).iter().all(|node| rig.member(node).pool == "slow"));
+    assert!(!host.console().contains("I/O error"));
+}
+
 /// A libvirtd with a name of its own, which finds its gateway's socket where every host does.
 struct Host {
     gateway: &'static str,

@@ -3,6 +3,7 @@
 mod addresses;
 mod daemon;
 mod playbooks;
+mod pools;
 mod reboots;
 mod rehearsals;
 mod reinstalls;
