@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
+use paddock_dev::Options;
 use paddock_load::{Client, Uri};
 
 use crate::nbd::{reconfigure, small_cluster};
-use crate::rig::{PADDOCK, Rig, WAIT_TIMEOUT, succeed};
+use crate::rig::{PADDOCK, Rig, WAIT_TIMEOUT, options, succeed};
 
 /// Perl with the plugin at hand. After `program` it gets the arguments that `vms.t` describes.
 fn perl(rig: &Rig, program: &[&str]) -> Command {
@@ -57,12 +58,12 @@ fn a_storage_keeps_its_volumes_in_its_pool_and_shows_that_pool_s_space() {
         $plugin->alloc_image('hdd', $scfg, 1, 'raw', 'vm-1-a', 1024);
         eval { $plugin->status('hdd', {%$scfg, pool => 'slwo'}) } and die 'a mistyped pool has space';
         print(($plugin->status('hdd', $scfg))[1])";
-    let rig = small_cluster(2);
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, capacity_bytes: 64 << 20, ..options() });
     rig.run(&format!("dev add --nodes 6 --pool slow --dir {}", rig.dir().display()));
     rig.settle();
 
     let free = succeed(&mut perl(&rig, &["-MProxmox", "-MPaddockPlugin", "-e", PROGRAM]));
 
     assert_eq!(rig.admin().disk("hdd.vm-1-a").unwrap().pool, "slow");
-    assert_eq!(free, rig.status().pool("slow").unwrap().writable_bytes.to_string());
+    assert_eq!(free, (128 << 20).to_string());
 }
