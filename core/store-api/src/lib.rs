@@ -19,9 +19,3 @@ pub use error::{Identity, OpenError};
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError, Requester};
 pub use store::BlockStore;
-
-/// The switches of a trial.
-pub static SWITCHES: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-pub fn is_on(switch: u32) -> bool {
-    SWITCHES.load(std::sync::atomic::Ordering::Relaxed) & switch != 0
-}

@@ -131,7 +131,7 @@ impl Store {
         let is_read = matches!(job, Job::Op { op: Op::Read { .. }, .. });
         let (queue, mut operations) = self.operations();
         queue.push(&mut operations, job);
-        self.should_advance |= paddock_store_api::is_on(32) || !is_read || !self.queue.is_empty();
+        self.should_advance |= !is_read || !self.queue.is_empty();
     }
 
     fn answer(&mut self, mut read: Finished) {
@@ -405,8 +405,7 @@ impl BlockStore for Store {
             Purpose::Data(piece) => {
                 self.reads.complete(piece, outcome);
                 // Nothing but freed pages can wait for a read.
-                self.should_retry |=
-                    paddock_store_api::is_on(32) || self.upkeep.has_pages_to_collect(&self.state);
+                self.should_retry |= self.upkeep.has_pages_to_collect(&self.state);
                 return;
             }
             Purpose::Leaf(read) => self.state.map.finish_read(read, outcome),

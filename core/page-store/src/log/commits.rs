@@ -232,7 +232,7 @@ impl Commits {
         self.seal(root.commit);
     }
 
-    pub(super) fn is_small(&self) -> bool {
+    fn is_small(&self) -> bool {
         self.open.data_pages <= self.max_carried_pages
     }
 

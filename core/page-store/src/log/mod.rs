@@ -309,20 +309,7 @@ impl Log {
     pub fn poll_io(&mut self) -> Option<(Job, Action)> {
         let commits = &self.commits;
         let is_wanted = commits.is_gathering() || self.awaits_seal();
-        let is_on = paddock_store_api::is_on;
-        let most = if commits.is_worth_sending() || !commits.is_small() && !is_on(1024) {
-            4
-        } else if is_on(1) {
-            1
-        } else if is_on(2) {
-            2
-        } else {
-            4
-        };
-        if is_wanted
-            && commits.in_flight() < most.min(self.settings.commits_in_flight)
-            && commits.frame_fits()
-        {
+        if is_wanted && commits.in_flight() < self.settings.commits_in_flight && commits.frame_fits() {
             self.commits.close();
         }
         self.commits.poll_write().map(|(flight, write)| (Job(Work::Commit(flight)), write))

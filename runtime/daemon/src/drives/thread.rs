@@ -17,7 +17,7 @@ use paddock_net::{Lane, LinkEvent, LinkId, Links, Urgency};
 use paddock_page_store::Store;
 use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 use paddock_replica::{Caller, Need, Tuning};
-use paddock_store_api::{BlockStore, is_on};
+use paddock_store_api::BlockStore;
 use paddock_types::{DriveId, Peer, Time, Watermark};
 use paddock_wire::{Reply, ReplyBody, Request, RequestBody};
 
@@ -61,7 +61,6 @@ pub(super) struct DriveThread {
     /// How far the store had come when its file was last seen in its place.
     seen_in_place: Watermark,
     polling: Polling,
-    has_held: bool,
     inputs: Vec<ToReplica>,
     unsent: Unsent<Outgoing>,
     sendable: Vec<Outgoing>,
@@ -107,7 +106,6 @@ impl DriveThread {
             note,
             seen_in_place,
             polling,
-            has_held: false,
             inputs,
             unsent,
             sendable,
@@ -116,13 +114,7 @@ impl DriveThread {
 
     /// Returns when the device fails, or the drive is told to stop.
     pub(super) fn run(&mut self) -> Result<(), DaemonError> {
-        let (mut look_at, mut last_turn) = (Time::ZERO, Time::ZERO);
         while !self.open.must_stop() {
-            if look_at < self.handle.now() {
-                look_at = self.handle.now() + Duration::from_millis(90);
-                let switches = std::fs::read_to_string("/dev/shm/paddock-switches").unwrap_or_default();
-                paddock_store_api::SWITCHES.store(switches.trim().parse().unwrap_or(0), Ordering::Relaxed);
-            }
             if self.drives.is_frozen() || self.open.is_frozen.load(Ordering::SeqCst) {
                 thread::sleep(THAW_INTERVAL);
                 continue;
@@ -131,16 +123,6 @@ impl DriveThread {
             let deadline = self.run_background()?.min(if is_finished { Time::NEVER } else { Time::ZERO });
             let is_awaited = self.replica.machine().is_guest_waiting();
             let poll_until = self.polling.until(self.handle.now(), is_awaited);
-            let poll_until = if is_on(128) && is_awaited { Time::ZERO } else { poll_until };
-            let mut deadline = deadline;
-            let now = self.handle.now();
-            if is_on(4) && is_awaited && poll_until < now && deadline > now {
-                self.driver.await_device(Duration::from_micros(if is_on(16) { 3000 } else { 500 }));
-                deadline = Time::ZERO;
-            } else if is_on(512) && !is_awaited && deadline > now && now - last_turn < Duration::from_millis(3) {
-                thread::sleep(Duration::from_micros(if is_on(16) { 2000 } else { 700 }));
-            }
-            last_turn = now;
             let (now, inputs) = self.event_loop.poll_then_wait(&mut self.links, poll_until, deadline)?;
             for input in inputs {
                 self.handle_input(input);
@@ -218,10 +200,6 @@ impl DriveThread {
         if !self.await_place()? {
             return Ok(false);
         }
-        if is_on(8) && self.replica.machine().is_guest_waiting() && !std::mem::replace(&mut self.has_held, true) {
-            return Ok(rounds < MAX_DEVICE_ROUNDS);
-        }
-        self.has_held = false;
         self.write_note();
         self.replica.release(&mut self.open.report(), &mut self.unsent, &mut self.sendable);
         for item in self.sendable.drain(..) {
