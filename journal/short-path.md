@@ -1,5 +1,7 @@
 # A shorter path for the usual request
 
+**The writes at 48 drives below were [measured on drives that were low on space](a-drives-turn.md#the-benchmark-measured-drives-that-were-low-on-space).**
+
 **The problem.** With 48 drives, a small request cost 1.1 to 1.4 times Vitastor's CPU, and the goal is 0.5. **That goal is missed.**
 By the gains below, a guided build with huge pages would cost about 0.9 to 1.1. That is computed, and leaves out the store's changes and encryption.
 
