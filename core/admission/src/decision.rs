@@ -241,7 +241,7 @@ impl Admissions {
             !record.bases.contains(&base) && self.bases(cx, status, record.key).contains(&base)
         };
         let is_current = (record.state, record.session) == (KeyState::Connected, Some(cx.me.session))
-            && record.serial >= connection.serial
+            && (record.serial >= connection.serial || connection.is_reported)
             && record.key.process() == connection.key.process()
             && !self.requested_base(cx, connection).is_some_and(lacks);
         is_current.then_some(record)

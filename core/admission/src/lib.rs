@@ -8,6 +8,7 @@
 
 mod arrival;
 mod decision;
+mod replacement;
 mod report;
 mod succession;
 
@@ -22,6 +23,7 @@ use paddock_types::{DiskId, Generation, Position, Time};
 pub use self::arrival::Arrival;
 use self::decision::Opening;
 pub use self::decision::{Admission, ExportId};
+use self::replacement::Replacements;
 pub use self::succession::Admitted;
 use paddock_gateway_types::Context;
 use paddock_gateway_types::Proposals;
@@ -55,6 +57,8 @@ struct Connection {
     /// It has reconnected, or a loaded guest could have got the export with it.
     may_load: bool,
     serial: u64,
+    /// It takes the place of a connection that the state knows of, and so needs no report of its own.
+    is_reported: bool,
     /// It is a standby on its writer's host, and has a write waiting.
     wants_disk: bool,
     state: ConnectionState,
@@ -89,6 +93,7 @@ struct Client {
     /// nothing.
     newest_lost: u64,
     fate: Fate,
+    replacements: Replacements,
 }
 
 /// What the host's clients need of the disk's attachment to this process.
@@ -147,8 +152,10 @@ impl Admissions {
                 arrival::reconnects(it, key)
                     || arrival::objection_to_loaded_guest(&cx.view, it, key).is_none()
             });
-            self.client(cx, key);
+            self.review_replacements(cx);
+            let is_reported = self.client(cx, key).replacements.take_one();
             self.connections.push(Connection {
+                is_reported,
                 id,
                 shown,
                 key,
@@ -182,6 +189,9 @@ impl Admissions {
         let Some(&Connection { key, serial, state, admitted_base, .. }) = self.connection(id) else { return };
         let client = self.clients.get_mut(&key).expect("a connection has a client");
         let is_closed = ending == Ending::Closed || matches!(state, ConnectionState::Closing);
+        if is_closed {
+            client.replacements.stop_waiting();
+        }
         if !is_closed || serial <= client.newest_lost {
             client.lost_bases.extend(admitted_base);
         }
@@ -256,7 +266,9 @@ impl Admissions {
 
     /// Whether nothing is to be done until the export, its revocations or a connection changes.
     pub fn is_steady(&self) -> bool {
-        self.proposals.is_empty() && !self.connections.iter().any(Connection::is_opening)
+        self.proposals.is_empty()
+            && !self.connections.iter().any(Connection::is_opening)
+            && !self.clients.values().any(|it| it.replacements.is_waiting())
     }
 
     /// Whether the cluster's state records all that this knows, so that it can be dropped.
@@ -309,11 +321,13 @@ impl Admissions {
                 (None, None) => *client = Client { fate: client.fate, ..Client::default() },
             }
         }
+        self.review_replacements(cx);
         fenced
     }
 
     pub fn demand(&self, cx: &Context) -> Demand {
-        if self.connections.iter().any(|it| it.is_open() || matches!(it.state, ConnectionState::Closing)) {
+        let is_served = |it: &Connection| it.is_open() || matches!(it.state, ConnectionState::Closing);
+        if self.connections.iter().any(is_served) || self.awaits_replacement_until(cx).is_some() {
             Demand::Open
         } else if self.entrants(cx).is_empty() {
             Demand::None

@@ -14,8 +14,10 @@ impl Admissions {
     /// The disk is released only once it `is_quiesced`. Otherwise its next host would find it unclean (unclean-disk
     /// rule).
     pub fn propose(&mut self, cx: &mut Context, is_quiesced: bool) -> Option<Time> {
+        self.review_replacements(cx);
+        let awaited_until = self.awaits_replacement_until(cx);
         let mut events = Vec::from_iter(self.ended_revocations(cx));
-        let mut is_settled = events.is_empty();
+        let mut is_settled = events.is_empty() && awaited_until.is_none();
         if let Some(status) = self.status(cx) {
             let arrivals = self.arrivals(cx, status);
             let departures = status.own_records().filter_map(|it| Some((it, self.departure(cx, it)?)));
@@ -56,7 +58,7 @@ impl Admissions {
         }
         events.extend(self.probe(cx));
         self.proposals.want(cx, events);
-        self.proposals.deadline()
+        self.proposals.deadline().into_iter().chain(awaited_until).min()
     }
 
     /// One step for each key with a connection that may be admitted once the state knows of it, or that asks for the disk.
@@ -109,6 +111,7 @@ impl Admissions {
             _ if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) => return None,
             Fate::Ended => Step::End,
             Fate::OfAnotherBoot => Step::Lapse,
+            Fate::Unknown if client.replacements.is_waiting() => return None,
             // The host's next gateway process may have it connected already.
             Fate::Unknown if !key.may_reconnect() && (is_mine || record.hold != Hold::Unneeded) => Step::End,
             Fate::Unknown if !is_mine || self.connections_of(key).any(is_alive) => return None,

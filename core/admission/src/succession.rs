@@ -52,7 +52,7 @@ impl Admissions {
     /// must be as new as the predecessor's last.
     pub fn keep_report(&mut self, id: ClientId, before: &Admitted) {
         for connection in self.connections.iter_mut().filter(|it| it.id == id) {
-            connection.serial = before.serial;
+            (connection.serial, connection.is_reported) = (before.serial, true);
         }
     }
 

@@ -187,6 +187,25 @@ fn a_restart_is_refused_while_the_voters_are_away() {
     qemu.run("write -q 0 4k");
 }
 
+#[test]
+fn a_connection_that_is_hung_up_on_for_overwriting_is_replaced_while_the_voters_are_away() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 4M");
+    let [mut first, mut second] = [(); 2].map(|()| raw::open(&rig, "vm"));
+    let write = [raw::request(raw::WRITE, 0, 1), vec![7]].concat();
+    second.write_all(&write).unwrap();
+    raw::await_replies(&mut second, 1);
+    rig.restart(&["g1"]).unwrap();
+    rig.pause(&["n1", "n2"]).unwrap();
+    first.write_all(&write).unwrap();
+    raw::await_hang_up(&mut first);
+
+    let mut again = raw::open(&rig, "vm");
+
+    rig.resume(&["n1", "n2"]).unwrap();
+    assert_eq!(read_at_start(&mut again, 1), [7]);
+}
+
 /// The delays span a succession on a fast machine and on a slow one. The simulator has the steps one by one.
 #[test]
 fn a_checked_load_that_reconnects_loses_nothing_whichever_process_is_killed_at_whichever_step() {

@@ -8,7 +8,7 @@ use paddock_membership::{Key, KeyState, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
-use super::{Gateway, Standing, limits_of};
+use super::{Gateway, Passing, Standing, limits_of};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -131,7 +131,17 @@ impl Gateway {
 
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId, ending: Ending) {
+        self.cx.now = now;
         self.drop_held(client);
+        let is_superseded =
+            |it: &&Client| it.guard.as_ref().is_some_and(|it| it.is_superseded) && !it.is_overtaken;
+        if let Some(superseded) = self.clients.get(&client).filter(is_superseded)
+            && let Some(admissions) = self.admissions.get_mut(&superseded.export)
+            && ending == Ending::Lost
+            && self.passing == Passing::No
+        {
+            admissions.expect_replacement(&self.cx, client);
+        }
         self.end_guarding(client);
         self.start_waiting_before_close(now, client);
         self.scheduler.leave(client);

@@ -108,6 +108,11 @@ impl Gateway {
     /// Stops the background jobs. Submit no more requests, and close each connection that is not to be passed on.
     pub fn begin_settling(&mut self) {
         self.passing = Passing::Settling;
+        for (name, admissions) in &mut self.admissions {
+            if admissions.stop_awaiting_replacements() {
+                self.admission_timers.insert((self.cx.now, name.clone()));
+            }
+        }
     }
 
     pub fn is_settled(&self) -> bool {

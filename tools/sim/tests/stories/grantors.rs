@@ -97,6 +97,50 @@ fn a_guest_goes_on_for_ten_minutes_without_the_voters_although_a_replica_dies_to
     }
 }
 
+/// Has the gateway hang up on the connection, for overwriting another's data.
+fn overwrite_in_vain(cluster: &mut Cluster, guest: Guest, block: Block) {
+    cluster.abandon(guest);
+    cluster.begin_write(guest, block, "late");
+    cluster.run_for(cluster.lease() / 50);
+}
+
+#[test]
+fn a_client_that_is_hung_up_on_for_overwriting_gets_in_again_without_the_voters() {
+    let (mut cluster, first, block) = monday_among(12);
+    let name = cluster.disk(block).name.clone();
+    let second = cluster.reconnect(first, &name).unwrap();
+    cluster.stop_all(&cluster.voters(), Ending::PowerLoss);
+    cluster.write(first, block.plus(1), "tuesday");
+    cluster.write(second, block, "tuesday");
+    overwrite_in_vain(&mut cluster, first, block);
+    overwrite_in_vain(&mut cluster, second, block.plus(1));
+
+    let [first, second] = [first, second].map(|it| cluster.reconnect(it, &name).unwrap());
+
+    assert_eq!(cluster.read(first, block), "tuesday");
+    keep_serving(&mut cluster, second, block, 2);
+}
+
+#[test]
+fn a_client_that_is_hung_up_on_and_returns_after_its_absence_was_proposed_gets_in_with_the_voters() {
+    let (mut cluster, first, block) = monday_among(12);
+    let name = cluster.disk(block).name.clone();
+    let (second, voters) = (cluster.reconnect(first, &name).unwrap(), cluster.voters());
+    cluster.stop_all(&voters, Ending::PowerLoss);
+    cluster.write(first, block.plus(1), "tuesday");
+    cluster.write(second, block, "tuesday");
+    overwrite_in_vain(&mut cluster, first, block);
+    overwrite_in_vain(&mut cluster, second, block.plus(1));
+    cluster.run_for(cluster.lease());
+
+    let guest = cluster.begin_reconnect(first, &name);
+
+    cluster.run_for(cluster.lease());
+    voters.iter().for_each(|&node| cluster.launch(node));
+    cluster.finish_open(guest).unwrap();
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
 #[test]
 fn a_guest_goes_on_while_the_voters_have_lost_each_other() {
     let (mut cluster, guest, block) = monday_among(12);
