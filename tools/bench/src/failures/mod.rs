@@ -31,6 +31,7 @@ const FILLER_PIECES: u64 = 8;
 Examples:
   paddock-bench failures --runs 3
   paddock-bench failures --trials wave --share 70
+  paddock-bench failures --trials blackout --rate 2000
   paddock-bench failures --trials host,wave --nodes 10 --drive-size 1G --disk-size 4M --full 90")]
 pub(crate) struct Args {
     #[arg(long, value_delimiter = ',', default_value = "calm,host,zone,wave,flap,loss", value_name = "LIST")]
@@ -125,7 +126,8 @@ impl Args {
         let Plan { away, share, ref guests, .. } = self.plan;
         let mut disks = Disks::blank(paddock.create_disks()?);
         disks.options = guests.options(self.plan.disk_size);
-        disks.options.timeout += away;
+        disks.options.timeout +=
+            away + interrupt::CLUSTER_TIMEOUT * u32::from(self.trials.contains(&Trial::Blackout));
         let create = |nth: &u16| paddock.run(&format!("disk create large-{nth} 8T"));
         in_parallel(&Vec::from_iter(0..self.plan.large_disks), create)?;
         trace::prepare("filling", disks.start_fill()?)?;

@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use paddock_admin_types::Node;
+use paddock_admin_types::{Node, Status};
 use paddock_dev::Partition;
 
 use crate::system::{Action, Member, Paddock, Replicated, Role, System};
@@ -16,8 +16,11 @@ const FLAPS: usize = 4;
 /// How long both hosts of a flapping pair are up between two turns.
 const BETWEEN_FLAPS: Duration = Duration::from_millis(300);
 const LOST_PERCENT: u8 = 5;
+const DARK: Duration = Duration::from_secs(1);
+/// How long two whole copies wait for the third host, as in the documents' example.
+const ACCEPT_AFTER: &str = "30s";
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 pub(super) enum Trial {
     /// Nothing fails
@@ -32,6 +35,8 @@ pub(super) enum Trial {
     Flap,
     /// A host loses 5% of its packets each way, while another reboots with no reservation
     Loss,
+    /// Every host loses power, and one in a hundred never returns. This must be the last trial
+    Blackout,
 }
 
 /// Hosts that have lost power. As on a real network, they have reset no connection.
@@ -46,7 +51,8 @@ struct Stage<'a> {
 }
 
 impl Trial {
-    /// Returns the time to cover, if the trial measures that.
+    /// Returns the time to cover, if the trial measures that. In a blackout that is the time from the last start until no
+    /// slot is stalled.
     pub(super) fn play(
         self,
         paddock: &Paddock,
@@ -61,6 +67,7 @@ impl Trial {
             Self::Host => return stage.die_in_turn(first, second, away, recorder).map(Some),
             Self::Zone => return stage.die_in_turn(&zone, second, away, recorder).map(Some),
             Self::Wave => stage.die_in_wave(&zone, second, away, recorder)?,
+            Self::Blackout => return stage.black_out(&zone, away, recorder).map(Some),
             Self::Flap => {
                 for node in [first, second].into_iter().cycle().take(FLAPS) {
                     recorder.annotate("a link fails");
@@ -136,6 +143,35 @@ impl Stage<'_> {
         self.paddock.run(&format!("maintenance end {list}"))?;
         recorder.annotate("the host starts");
         self.revive(dead)
+    }
+
+    fn black_out(
+        &self,
+        zone: &[Member],
+        away: Duration,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<Duration, Error> {
+        self.paddock.run(&format!("recovery whole-copies accept --after {ACCEPT_AFTER}"))?;
+        // They are of one zone, so that every disk keeps two copies.
+        let nodes = self.members.iter().filter(|it| matches!(it.role, Role::Node { .. })).count();
+        let dead = &zone[zone.len().saturating_sub(nodes.div_ceil(100))..];
+        let _silence = Partition::between(&addresses(dead), &self.addresses_but(dead))?;
+        recorder.annotate("the power fails");
+        self.paddock.cluster().power_off(&names(&self.members))?;
+        interrupt::sleep(DARK)?;
+        let mut others = self.members.clone();
+        others.retain(|it| dead.iter().all(|dead| dead.name != it.name));
+        self.paddock.apply(Action::Start, &others)?;
+        recorder.annotate("the last start");
+        let (began, client) = (Instant::now(), self.paddock.admin()?);
+        interrupt::until("no slot is stalled", || {
+            let is_served = |it: Status| it.nodes.away == dead.len() && it.slots.stalled == 0;
+            Ok(client.status().is_ok_and(is_served))
+        })?;
+        let served = began.elapsed();
+        recorder.annotate("every slot serves");
+        interrupt::sleep(away)?;
+        self.paddock.run("recovery grace 10s").map(|()| served)
     }
 
     fn kill<'a>(&self, nodes: &'a [Member]) -> Result<Dead<'a>, Error> {
