@@ -20,9 +20,22 @@ A watchdog thread counts its own looks at the other threads, so a process that w
 It also feeds systemd. The main thread did that before, but it syncs files, and a slow system drive would have ended the gateway within four seconds.
 
 systemd's own timer counts time, and so cannot tell a stopped process from a starved one. In an emulated host on an overloaded machine, it ended a sound gateway seven times in five minutes, under a checked load on ext4 that went on without an error.
-A longer `WatchdogSec` would spare such a gateway, but one that is frozen as a whole would keep its guests waiting for as long. The four seconds stay for now.
+`WatchdogSec` was four seconds then, and is now a minute, as for a node. A hung thread is still noticed after 3.5 s, by the watchdog thread. What freezes a whole process is deliberate, such as SIGSTOP, or outlasts a restart, such as a dead system drive.
+Ending a sound gateway is worse: without the voters its guests cannot get in again. The keeper could count its looks at a stopped gateway, and so have both. That was not built.
+
+### The second that vhost-user and NVMe clients wait
+
+It is the client's timer, which starts when it sees the connection end. QEMU 10.0 was given a socket whose listener stayed open, and the connection was closed, half closed and reset.
+With `reconnect=1` it came back after 1,010, 1,006 and 1,017 ms, and with `reconnect-ms=100` after 108, 101 and 102 ms. By its source, Linux refuses an NVMe `reconnect_delay` under one second, which is what Paddock sets.
+So no way of ending the connection helps. The only cure is that the client never sees the end, with the keeper holding the connection itself:
+
+- **On NVMe/TCP** the bytes that the gateway has read die with it, and the stream has no way to find the next command's start. The gateway would have to journal every command in shared memory before it consumes it, which every request would pay for.
+- **On vhost-user-blk** it can work, since the rings lie in the guest's memory, and a succession already saves the rest. The gateway would deposit that after each control message, and withdraw it before the next. A death in between falls back to a reconnection.
+  The next gateway must treat the device as reconnected, and a request that crashes it would be served again at once. It was not built. From QEMU 9.2 on, `reconnect-ms=100` does the same for less.
 
 ## At an upgrade
+
+This is the first design, in which the successor attached every disk anew. [The second](#the-successor-keeps-the-session) keeps all that is said here of connections.
 
 | Option | Result |
 | --- | --- |
@@ -78,6 +91,43 @@ The floor of this design is the transfer, one heartbeat and three commits, which
 - Skip the wait for the heartbeat, or let the successor finish it with the old process's floors.
 - Let the old process log the hello together with its last detachments, which saves a commit.
 - Open links for every thread that the old process had. In a small cluster all workers begin on one thread, so the backlog after the pause may start threads that must dial. In a large one, [each worker's thread now dials](bugs/successor-dials-for-one-thread.md).
+
+## The successor keeps the session
+
+The first design waited for a heartbeat and three commits, with every guest paused. Those grow with the cluster and with the voters' load. Among 1,000 nodes on borrowed machines, 50 gateways that were replaced at once stalled guests for 25 s.
+
+| Option | Verdict |
+| --- | --- |
+| One event that moves all keys and disks to the new session. | It still waits for a commit, and for every drive to install it. |
+| The next generation is granted beforehand, and drives accept both. | It changes the fencing rule, on which all else rests. |
+| The successor has the same session, and goes on in the same generations. | Chosen. The state and the drives have no new rule, and the detachment's code goes away. |
+
+The first design had refused this, since stamps, floors, hints, clocks and open proposals would all become a format. Most of them need not:
+
+- **Open proposals** are not passed. The old process waits until it has none about a disk or a key, and calls the succession off after a second. From then on its core has no output.
+- **Three counters** are passed: stamps, connections and requests. The last was nearly missed. A migration's destination names its requests by number in the state, so a successor that counted anew would have read without waiting for the source.
+- **Floors** could be a million runs. So the old process first logs its signed watermarks and waits for a barrier, while it still serves. Only the floors of the writes since then are passed.
+- **Hints** are passed. A third copy that is not yet late is waited for.
+- **The clock** goes on, 15 s ahead. Proposals' ids and heartbeats' numbers start from it.
+
+The simulator found the need for that last one at once: every successor stopped, since the voters had heard more heartbeats of its session than it remembered.
+The cure has a cost. A hypervisor that is reverted with its memory is no longer found out if its gateway is replaced before its next heartbeat is answered.
+
+[A model](../tools/model/src/succession.rs) visits all 658 states of two processes, three writes and a snapshot, and catches five flaws. It leaves out floors, hints and keys, which stories with mutants cover.
+The random runs now also call a saved succession off. In 497 of them, with 1,719 successions, no answer was wrong. One failed since a trial began during a drain ([changed](changed-tests/succession-in-one-session.md)).
+Two failed for causes in which no succession shows, and were not traced: at a286c3c9, a drained drive is not retired in seed 161, and a read waits for a hung node beside a failed drive in seed 10974.
+
+### Where the time goes now
+
+`paddock-bench restarts` on eight cores of a busy machine, without link-time optimisation, gave QEMU 142 to 158 ms with the first design, and 52 to 90 ms in eleven runs with the second. A calm run gave 18 to 30 ms. A profile of one succession showed:
+
+| Step | Took | Since changed |
+| --- | --- | --- |
+| draining and settling | 2 to 5 ms | |
+| encoding, sending and decoding 160 connections | 5 to 9 ms | |
+| fetching a view | 6 ms | It begins beside the decoding. |
+| rebuilding the front ends | 9 ms | A client's process is passed along, and not looked up in `/proc` again. That took four lookups for each vhost-user device. |
+| admitting the connections, all on one thread and before any request | 50 ms | The same. And each worker has a thread of its own until all are admitted, with links that it has dialled beforehand. |
 
 ## A disk that grows
 

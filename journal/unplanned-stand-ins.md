@@ -76,6 +76,26 @@ A repeat with less busy data was refused by `maintenance begin`, since one drive
 
 One more run of 15 nodes shared its cores with the whole test suite, and stalled for 56 ms when calm. Its trials gave 71 ms for a host, 158 for a zone, 76 for a wave, 79 for flapping and 92 for loss.
 
+## A stand-in that fills up
+
+A home drive mostly overwrites, but all that a stand-in stores is new to it. So it used its 5% while the two others were a quorum, and had nothing left when one of them died. It cannot be replaced then, since a levelling needs both.
+
+| Option | Verdict |
+| --- | --- |
+| Let it go on to the guests' limit of 96.9%. | It only fills later, and then gives its own slots' guests `ENOSPC`. |
+| Replace it when it is nearly full. | Built, at 94%, for a drive that its own slots fill. It does not help alone: in an evenly full cluster all spares fill together, and each replacement has a moment without slack. |
+| It keeps the space above 90% until its view shows a silent holder. | That view comes a second after the death. |
+| It keeps that space for the writes that the gateway marks as needed. | Chosen. The gateway marks a write if another holder is late or short of space, or if the stand-in has refused it once. A write that was in flight at the death waits 25 ms for that. The mark is the existing `Reserved`, so no message is new. |
+
+The price is that above 90% a write waits for the slower of two replicas, as it does beside a vacant seat.
+
+The benchmark's fillers each used one slot, so a mean of 90% left some drive over 95%, and `maintenance begin` refused both of two runs at the start of this work. They now use eight slots each, which keeps the drives within about one point of the mean.
+
+    paddock-bench failures --trials wave,wave --nodes 10 --drive-size 512M --disks 32 --disk-size 2M --away 4s --full 90
+
+On eight cores of a busy machine, at 14,000 operations a second, the two waves stalled for 82 and 44 ms, both just after `begin` and not at the death. That shape differs from the one that gave 1,252 ms, and was not run on the old code.
+The evidence for the change itself is the story `a_stand_in_keeps_its_last_space_for_the_writes_that_need_it` with its mutant.
+
 ## Towards the target
 
     PADDOCK_PACE_AS=1000 paddock-bench failures --nodes 60 --large-disks 16 --disk-size 4M --drive-size 2G --away 3s --rate 2000 --trials host,zone,host,zone

@@ -8,3 +8,4 @@ The old process no longer detaches its disks ([why](../gateway-succession.md#the
 | `the_old_process_s_last_events_do_not_take_the_disk_from_its_successor` | That the old process may end with a detachment on its way. | It holds back a report for a snapshot, and demands that the process does not settle meanwhile. |
 | `a_write_that_was_given_up_does_not_land_after_a_destination_s_read_between_the_two_processes` | That a process confirms a drain after it has saved its connections. | It confirms nothing then, so the destination reads once the gateway is reported gone. The assertion is the same. |
 | The successions of the random runs | That the old process is killed while it detaches. | It is killed at any time after it has saved. One succession in five is called off then, which was not played before. |
+| The trials with a hung host, after a random run's faults | That no succession is still draining when they begin. In seed 1229 one held a read back, and the hung host was blamed. | They begin once every succession has ended, which the run must now reach too. |

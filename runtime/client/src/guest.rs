@@ -36,6 +36,10 @@ impl Guest {
         process.map_or_else(new, |it| Arc::clone(all.entry(it).or_insert_with(new)))
     }
 
+    pub fn process(&self) -> Option<Process> {
+        self.process
+    }
+
     /// The process, if it may have yet to receive a running guest. QEMU keeps its arguments once that has arrived, so
     /// only a write tells a disk that is plugged in later from one that the guest has had.
     pub fn incoming(&self) -> Option<Process> {

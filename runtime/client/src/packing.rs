@@ -34,6 +34,7 @@ const MAX_DRIVES: usize = 128;
 
 pub(crate) struct Packing {
     shares_threads: bool,
+    keeps_apart: bool,
     threads: Vec<Thread>,
     /// `None` for a worker that is not running.
     workers: Vec<Option<Placed>>,
@@ -121,11 +122,22 @@ impl Demand {
 impl Packing {
     /// There are as many threads as workers, so each worker can have its own.
     pub(crate) fn new(workers: usize) -> Self {
-        Self { shares_threads: true, threads: vec![Thread::default(); workers], workers: vec![None; workers] }
+        Self {
+            shares_threads: true,
+            keeps_apart: false,
+            threads: vec![Thread::default(); workers],
+            workers: vec![None; workers],
+        }
     }
 
     pub(crate) fn follow_cluster(&mut self, drives: usize) {
-        self.shares_threads = drives <= MAX_DRIVES;
+        self.shares_threads = drives <= MAX_DRIVES && !self.keeps_apart;
+    }
+
+    /// While this is set, each worker has a thread of its own even in a small cluster.
+    pub(crate) fn keep_apart(&mut self, keeps_apart: bool) {
+        self.keeps_apart = keeps_apart;
+        self.shares_threads &= !keeps_apart;
     }
 
     /// Returns the thread for a worker that starts.

@@ -44,7 +44,7 @@ pub struct WorkerPool {
     settings: Settings,
     stats: Arc<Stats>,
     ledger: Arc<Mutex<Ledger>>,
-    threads: Arc<Threads>,
+    pub(crate) threads: Arc<Threads>,
     /// Locked to open a disk, never for I/O.
     table: Mutex<WorkerTable>,
     /// When each era was first seen. A repeated report may overtake the first, and must not name a later moment.

@@ -11,8 +11,9 @@ use paddock_gateway::Legacy;
 use paddock_succession::saved;
 
 use crate::clients::{InheritedClient, Saved, Step};
+use crate::threads::Threads;
 use crate::worker::Command;
-use crate::{Lookup, PendingClient, Subject, WorkerPool};
+use crate::{Guest, Lookup, PendingClient, Subject, WorkerPool};
 
 /// How long the voters, the opens and the earlier requests may take. Guests are served meanwhile.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,7 +48,7 @@ pub enum Hindrance {
 }
 
 /// Tells what has become of the inherited connections.
-pub struct Inheritance(Receiver<()>);
+pub struct Inheritance(Receiver<()>, Arc<Threads>);
 
 impl WorkerPool {
     pub fn check_voters(&self) -> Result<(), Hindrance> {
@@ -93,9 +94,10 @@ impl WorkerPool {
 
     /// Opens the links that the predecessor's guests will need, so that they wait for no handshake.
     pub fn dial_replicas(&self) -> io::Result<()> {
+        // One thread would take on all connections before it served any. Others would then have to dial, for the backlog.
+        self.threads.packing().keep_apart(true);
         self.start_all()?;
         let ((done, answers), mut by_worker) = (mpsc::channel(), BTreeMap::<_, Vec<_>>::new());
-        // In a large cluster each worker has a thread, and so links, of its own.
         for export in self.own_exports() {
             by_worker.entry(self.worker_for(&export)).or_default().push(export);
         }
@@ -119,15 +121,19 @@ impl WorkerPool {
         mut front_end: impl FnMut(&str, saved::Transport) -> io::Result<Box<dyn PendingClient>>,
     ) -> Inheritance {
         let ((outcome, outcomes), mut by_export) = (mpsc::channel(), BTreeMap::<_, Vec<_>>::new());
-        for saved::Client { export, standing, size, has_missed_growth, has_guest_written, transport } in
+        for saved::Client { export, standing, size, has_missed_growth, has_guest_written, transport, peer } in
             clients
         {
+            let guest = Guest::of(peer);
+            if has_guest_written {
+                guest.note_earlier_write();
+            }
             let all = by_export.entry(export.clone()).or_default();
             match front_end(&export, transport) {
                 Ok(pending) => all.push(InheritedClient {
                     standing,
                     pending,
-                    has_guest_written,
+                    guest,
                     has_missed_growth,
                     size,
                     outcome: outcome.clone(),
@@ -141,7 +147,7 @@ impl WorkerPool {
         for (export, all) in by_export {
             self.post(export, |export| Command::Inherit(export, legacy.clone(), all));
         }
-        Inheritance(outcomes)
+        Inheritance(outcomes, self.threads.clone())
     }
 }
 
@@ -154,7 +160,9 @@ impl Drop for Pause<'_> {
 impl Inheritance {
     /// Waits until each connection is served or has ended, or for the `timeout`, and returns how many are served by then.
     pub fn wait(self, timeout: Duration) -> usize {
-        collect(&self.0, timeout).unwrap_or_else(|some| some).len()
+        let served = collect(&self.0, timeout).unwrap_or_else(|some| some).len();
+        self.1.packing().keep_apart(false);
+        served
     }
 }
 

@@ -44,6 +44,8 @@ pub struct Client {
     /// Its process has written some disk.
     pub has_guest_written: bool,
     pub transport: Transport,
+    /// Looking it up again would take longer than all else.
+    pub peer: Option<Process>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ pub struct VhostDevice {
     pub is_in_doubt: bool,
     /// While a guest arrives: whether the hypervisor has started all of its devices.
     pub arrival: Option<bool>,
+    pub hypervisor: Option<Process>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

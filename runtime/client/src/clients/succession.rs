@@ -38,7 +38,7 @@ pub(crate) enum Saved {
 pub(crate) struct InheritedClient {
     pub(crate) standing: Standing,
     pub(crate) pending: Box<dyn PendingClient>,
-    pub(crate) has_guest_written: bool,
+    pub(crate) guest: Arc<Guest>,
     pub(crate) has_missed_growth: bool,
     pub(crate) size: u64,
     /// Gets a message if the connection goes on, and is dropped once that is decided.
@@ -129,6 +129,7 @@ impl Clients {
                     has_missed_growth: client.has_missed_growth,
                     has_guest_written: client.usage.guest.has_written(),
                     transport,
+                    peer: client.usage.guest.process(),
                 }),
                 Some(Err(error)) => {
                     _ = answers.send(Err(error));
@@ -166,23 +167,16 @@ impl Clients {
         let mut standings = Vec::new();
         for mut inherited in all {
             let key = self.clients.vacant_key();
-            let registered = inherited.pending.peer().map(Guest::of).and_then(|guest| {
-                if inherited.has_guest_written {
-                    guest.note_earlier_write();
-                }
-                inherited.pending.register(&self.resources.registry, Token(key)).map(|()| guest)
-            });
-            let Ok(guest) =
-                registered.inspect_err(|error| tracing::warn!(disk = name, "hung up on a client: {error}"))
-            else {
+            if let Err(error) = inherited.pending.register(&self.resources.registry, Token(key)) {
+                tracing::warn!(disk = name, "hung up on a client: {error}");
                 continue;
-            };
+            }
             // Only a second attempt would need the arrival, and an inherited connection gets none.
             let id = self.add(
                 name.to_owned(),
                 inherited.standing.key,
                 Arrival::default(),
-                guest,
+                inherited.guest,
                 inherited.pending,
             );
             let client = &mut self.clients[key];

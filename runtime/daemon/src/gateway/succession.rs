@@ -18,7 +18,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{self, Child, Command};
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use paddock_client::{Environment, Hindrance, Lookup, SavedPool, Subject, WorkerPool};
@@ -26,6 +26,7 @@ use paddock_membership::Session;
 use paddock_process::ControlRequest;
 use paddock_succession::{Channel, Descriptor, saved};
 use paddock_types::Time;
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::sync::oneshot;
 use tracing::info;
 
@@ -126,7 +127,9 @@ impl Gateways {
         let sent = successor.channel.send(&saved, TRANSFER_TIMEOUT);
         if let Err(error) = sent.and_then(|()| successor.channel.receive::<()>(Some(TRANSFER_TIMEOUT))) {
             // This ends the successor, before the pause ends.
-            return Err(successor.failure(&error));
+            let failure = successor.failure(&error);
+            self.handle.0.plane.request(ControlRequest::Resubscribe);
+            return Err(failure);
         }
 
         let passed = paused.elapsed();
@@ -189,18 +192,18 @@ pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io
     let plane = &handle.0.plane;
     plane.views.until(|view| lookups.iter().all(|it| view.covers(it.subject()))).await;
     // A voter feeds only that process of a gateway which has asked last, and the predecessor needs its views.
-    let (its_gate, (has_stopped, stopped)) = (gate.clone(), oneshot::channel());
+    let ((has_stopped, stopped), (pause, is_paused)) = (oneshot::channel(), mpsc::channel::<()>());
     plane.call(move |_, _| {
         _ = has_stopped.send(());
-        its_gate.wait();
+        _ = is_paused.recv();
     });
+    plane.request(ControlRequest::Resubscribe);
     _ = stopped.await;
 
     let (name, its_pool) = (handle.name().to_owned(), pool.clone());
-    let received = tokio::task::spawn_blocking(move || receive(&name, &its_pool));
+    let received = tokio::task::spawn_blocking(move || receive(&name, &its_pool, pause));
     let saved = received.await.expect("a panic ends the process")?;
 
-    plane.request(ControlRequest::Resubscribe);
     gate.get_or_init(|| ());
     let view = pool.view();
     let subjects = saved.clients.iter().filter_map(|it| Subject::of_export(&it.export));
@@ -213,11 +216,14 @@ pub(crate) async fn succeed(config: &Config, handle: &Handle, gate: &Gate) -> io
     Ok(Inherited { saved, pool, lookups })
 }
 
-fn receive(name: &str, pool: &WorkerPool) -> io::Result<saved::Gateway> {
+/// Drops `pause` once the predecessor needs no more views, so that this process catches up while it decodes.
+fn receive(name: &str, pool: &WorkerPool, pause: mpsc::Sender<()>) -> io::Result<saved::Gateway> {
     let channel = Channel::from(io::stdin().as_fd().try_clone_to_owned()?);
     channel.send(&name, TRANSFER_TIMEOUT)?;
     pool.dial_replicas()?;
     channel.send(&(), TRANSFER_TIMEOUT)?;
+    _ = poll(&mut [PollFd::new(&channel, PollFlags::IN)], None);
+    drop(pause);
     let saved = channel.receive(None)?;
     channel.send(&(), TRANSFER_TIMEOUT)?;
     match channel.receive::<()>(None) {

@@ -65,6 +65,10 @@ impl World {
             && self.connections_at(host).next().is_some()
     }
 
+    pub(crate) fn has_successions(&self) -> bool {
+        !self.successions.is_empty()
+    }
+
     pub(crate) fn begin_succession(&mut self, host: HostId) {
         trace!(self, Events, "{} drains for a successor", self.host(host).name);
         let succession = Succession {

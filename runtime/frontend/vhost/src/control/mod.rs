@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_client::{ClientContext, Disconnect, Export, Guest, Inbox, keys, secondary_token};
+use paddock_client::{ClientContext, Disconnect, Export, Guest, Inbox, secondary_token};
 use vhost::vhost_user::message::FrontendReq;
 use vm_memory::GuestMemoryBackend;
 
@@ -61,7 +61,7 @@ pub(crate) struct Control {
     has_stopped_rings: bool,
     /// The hypervisor has been told to read the configuration since the device was last started.
     has_announced: bool,
-    guest: Arc<Guest>,
+    pub(crate) guest: Arc<Guest>,
     /// Set while the guest comes from another hypervisor, and may have brought a flag to this device or to another.
     arrival: Option<Arrival>,
     /// Set until the guest is known to run.
@@ -88,6 +88,7 @@ pub(crate) enum Progress {
 impl Control {
     pub(crate) fn new(
         stream: Arc<UnixStream>,
+        guest: Arc<Guest>,
         disk: &str,
         keeper: Arc<Path>,
         registry: &Registry,
@@ -96,11 +97,9 @@ impl Control {
         let registry = Arc::new(registry.try_clone()?);
         let guess = Export { size: 0, read_only: disk.contains('@') };
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
-        let guest = Guest::of(keys::peer_of(&stream)?);
         let is_receiver = guest.receiver().is_some();
-        let arrival = guest
-            .incoming()
-            .map(|_| Arrival { inbox: guest.inboxes.add(stream.clone()), has_started_all_devices: false });
+        let arrival = (is_receiver && guest.incoming().is_some())
+            .then(|| Arrival { inbox: guest.inboxes.add(stream.clone()), has_started_all_devices: false });
         let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
         registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;

@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Instant;
 
-use paddock_client::{Guest, keys};
+use paddock_client::Guest;
 use paddock_succession::{Descriptor, saved};
 
 use super::{Arrival, Control, lock};
@@ -16,17 +16,17 @@ pub(crate) struct InheritedControl {
     saved: Box<saved::VhostDevice>,
     /// It is made before any worker gets a device, so that none runs ahead of what another's messages will show.
     arrival: Option<Arrival>,
-    _guest: Arc<Guest>,
+    pub(crate) guest: Arc<Guest>,
 }
 
 impl InheritedControl {
-    pub(crate) fn new(saved: Box<saved::VhostDevice>, stream: &Arc<UnixStream>) -> io::Result<Self> {
-        let guest = Guest::of(keys::peer_of(stream)?);
+    pub(crate) fn new(saved: Box<saved::VhostDevice>, stream: &Arc<UnixStream>) -> Self {
+        let guest = Guest::of(saved.hypervisor);
         let arrival = (saved.arrival).map(|has_started_all_devices| Arrival {
             inbox: guest.inboxes.add(stream.clone()),
             has_started_all_devices,
         });
-        Ok(Self { saved, arrival, _guest: guest })
+        Self { saved, arrival, guest }
     }
 }
 
@@ -42,6 +42,7 @@ impl Control {
             has_announced: self.has_announced,
             is_in_doubt: self.doubt.is_some(),
             arrival: self.arrival.as_ref().map(|it| it.has_started_all_devices),
+            hypervisor: self.guest.process(),
         })
     }
 

@@ -246,7 +246,11 @@ impl Run {
 
     /// Describes unfinished I/O, an unclean disk, or whatever else keeps the cluster from having converged.
     pub(super) fn unsteady(&self) -> Option<String> {
-        self.unfinished_io().or_else(|| self.unclean()).or_else(|| unconverged(&self.world))
+        let succession = || self.world.has_successions().then(|| "a gateway is being replaced".into());
+        self.unfinished_io()
+            .or_else(succession)
+            .or_else(|| self.unclean())
+            .or_else(|| unconverged(&self.world))
     }
 
     fn unrecovered_voter(&self) -> Option<String> {
