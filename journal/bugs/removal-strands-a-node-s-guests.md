@@ -21,7 +21,9 @@ A script must move a node's VMs first. A node that has just died with VMs is ref
 
 `a_node_is_not_removed_while_its_gateway_serves_a_guest`
 
-## What remains
+## A VM that is started after the command
 
-An independent test of the fix started a VM on the node after the command, and that VM hung as before. The node's gateway would have to refuse new clients, tokens and migrations, or the node would have to stay. Neither was tried.
-`a_node_that_is_being_removed_does_not_exit_under_a_guest_that_it_has_admitted_since` is expected to fail.
+An independent test of the fix started a VM on the node after the command, and that VM hung as before. The node's gateway now refuses a new client that would reconnect, and says why. Earlier clients still reconnect, and copies still run.
+A VM that opens its disk between the command's check and its event is still admitted, as with `--force`.
+
+`a_node_that_is_being_removed_admits_no_new_guest_and_lets_an_earlier_one_reconnect`

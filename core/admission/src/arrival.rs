@@ -4,8 +4,9 @@ use std::net::IpAddr;
 
 use paddock_gateway_types::OpenError;
 use paddock_membership::{
-    Doubt, Excerpt, ExportStatus, Key, KeyState, LatestClient, ONE_WRITER, Role, Uptime,
+    Doubt, Excerpt, ExportStatus, Intent, Key, KeyState, LatestClient, ONE_WRITER, Role, Uptime,
 };
+use paddock_types::NodeId;
 
 /// What a host can see of a client's process when that opens an export.
 ///
@@ -38,6 +39,10 @@ impl Arrival {
                 OpenError::UnknownName { name: name(), host: view.host_name(status.host()) }
             }
             None if reconnects(status, key) => return None,
+            // A copy or a job is simply run again, whereas a guest would wait for good.
+            None if key.may_reconnect() && is_being_removed(view, status) => {
+                OpenError::NodeIsLeaving { name: name(), host: view.host_name(status.host()) }
+            }
             None if self.is_loading => objection_to_loaded_guest(view, status, key)?,
             // A command that was repeated after a migration must not let a second VM in beside the first.
             None if status.admission(key) == Ok(Role::Standby)
@@ -49,6 +54,10 @@ impl Arrival {
         };
         Some(Objection::Refuse(error))
     }
+}
+
+fn is_being_removed(view: &Excerpt, status: ExportStatus) -> bool {
+    view.member(NodeId::of(&view.host_name(status.host()))).is_some_and(|it| it.intent == Intent::Remove)
 }
 
 /// A hypervisor keeps its arguments when its guest has arrived, so only the record shows that it has had the export.

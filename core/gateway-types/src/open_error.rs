@@ -26,6 +26,11 @@ pub enum OpenError {
     )]
     HostBarred { name: String, host: String },
     #[error(
+        "node {host} is being removed, and its gateway will end with it, so it does not open {name} for a new client; \
+         start the VM on another host, or give this one a gateway of its own"
+    )]
+    NodeIsLeaving { name: String, host: String },
+    #[error(
         "{name} was opened by another client, changed, taken or removed since this client had it on {host}, so it may \
          not reconnect; start a new client, or ask for `{name}/NEW-CLIENT-NAME`"
     )]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
@@ -190,17 +189,19 @@ fn the_last_running_holder_of_a_stalled_slot_is_not_moved() {
 }
 
 #[test]
-fn a_node_that_is_being_removed_does_not_exit_under_a_guest_that_it_has_admitted_since() {
+fn a_node_that_is_being_removed_admits_no_new_guest_and_lets_an_earlier_one_reconnect() {
     let mut cluster = seven_nodes().start();
-    let block = cluster.create_disk("web-1");
+    let [block, other] = ["web-1", "web-2"].map(|name| cluster.create_disk(name));
     let [leaving, ..] = cluster.replicas(block);
-    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let earlier = cluster.open(leaving, other);
+    cluster.intercept_all(Traffic::Resyncs);
     set_intent(&mut cluster, leaving, Intent::Remove);
-    let guest = cluster.open(leaving, block);
+    cluster.run_for(crate::MOMENT);
+
+    let refusal = cluster.try_open(leaving, block).unwrap_err();
+
+    assert!(matches!(refusal, paddock_gateway::OpenError::NodeIsLeaving { .. }), "{refusal}");
+    cluster.reconnect(earlier, "web-2").unwrap();
+    let guest = cluster.open(cluster.gateway(1), block);
     cluster.write(guest, block, "monday");
-
-    cluster.release(resyncs);
-
-    let has_left = cluster.comes_within(minutes(1), |it| it.member(leaving).state == MemberState::Out);
-    expect_failure("stranded", || assert!(!has_left, "the guest is stranded"));
 }

@@ -1,0 +1,5 @@
+# A node that is being removed
+
+| Test | What it assumed | What changed |
+| --- | --- | --- |
+| `a_node_that_is_being_removed_does_not_exit_under_a_guest_that_it_has_admitted_since` | It was expected to fail, and that the cure would keep the node. | The guest is refused instead, which `a_node_that_is_being_removed_admits_no_new_guest_and_lets_an_earlier_one_reconnect` demands. |
