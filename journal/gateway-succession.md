@@ -119,7 +119,7 @@ Two failed for causes in which no succession shows, and were not traced: at a286
 
 ### Where the time goes now
 
-`paddock-bench restarts` on eight cores of a busy machine, without link-time optimisation, gave QEMU 142 to 158 ms with the first design, and 52 to 90 ms in eleven runs with the second. A calm run gave 18 to 30 ms. A profile of one succession showed:
+`paddock-bench restarts` on eight cores of a busy machine, without link-time optimisation, gave QEMU 142 to 158 ms with the first design, and 52 to 90 ms in eleven runs with the second. A calm run gave 18 to 30 ms. Two runs under the profiler gave 133 and 137 ms, and one of those showed:
 
 | Step | Took | Since changed |
 | --- | --- | --- |
@@ -128,6 +128,21 @@ Two failed for causes in which no succession shows, and were not traced: at a286
 | fetching a view | 6 ms | It begins beside the decoding. |
 | rebuilding the front ends | 9 ms | A client's process is passed along, and not looked up in `/proc` again. That took four lookups for each vhost-user device. |
 | admitting the connections, all on one thread and before any request | 50 ms | The same. And each worker has a thread of its own until all are admitted, with links that it has dialled beforehand. |
+
+Those three changes were measured only together. The successor's part fell from 43 to 57 ms to 11 to 15 ms, by the gateway's log. Both designs then ran in turn, on the same eight cores:
+
+| QEMU's longest request, in three runs each | Calm | Upgrade |
+| --- | --- | --- |
+| the first design | 25 to 53 ms | 169 to 217 ms |
+| the second | 26 to 48 ms | 48 to 63 ms |
+| the first again | 35 to 41 ms | 168 to 189 ms |
+| the second again | 24 to 35 ms | 43 to 49 ms |
+
+The pause is now 3 to 6 ms of draining, 7 ms of transfer and 11 to 15 ms in the successor. Its floor is the slowest request in flight, some 1,000 files passed, a round trip for the view, and about twenty system calls for each connection, shared among the workers.
+That is an estimated 5 ms here. What stands in the way is that the steps do not overlap: one thread decodes all connections, at 40 µs each, and then rebuilds their front ends. Both grow with the connections, and neither with the cluster.
+Sending each worker's connections as a message of its own would overlap them. That was not tried, and the second design was not timed on an idle machine.
+
+A gateway among 1,000 hosts needs about 1,900 links. The successor gave those four seconds, and would then have let guests wait for the rest. It now waits for up to 30 s, for as long as links keep coming up.
 
 ## A disk that grows
 

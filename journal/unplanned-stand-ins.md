@@ -104,6 +104,19 @@ This has the target's pauses between epochs and its skipped heartbeats. Its 60 n
 A host was covered after 2.2 and 2.0 s, and a zone of twelve after 3.9 and 3.7 s. Guests stalled for 1.1 and 0.9 s after the host's death, and for 3.3 and 2.6 s when the zone started again.
 How much of that is the machine is not known. A zone of 50 on idle cores remains to be measured.
 
+## An independent set of scripts
+
+Each ran once at a286c3c9, on eight cores of a busy machine, under `paddock verify`. None had an error or a wrong answer.
+
+| Trial | Longest stall |
+| --- | --- |
+| calm | 16 ms |
+| two of 30 hosts die 3 s apart | 30 ms |
+| a wave with a death: at 86% full; among nodes of eight drives; at 70% of the peak | 15; 43; 92 ms |
+| two hosts flap in turn; 5% loss beside a reboot | 19; 18 ms |
+| half of the voters die; the leader dies; it limps | 38; 18; 22 ms |
+| a blackout from which one host of 30 never returns, with `whole-copies accept --after 30s`, on three shared cores | 48 s |
+
 ## On an idle machine
 
 At 0be822b3, three runs of 30 nodes on 32 idle cores gave [the manual's figures](../docs/benchmarks.md#two-unplanned-failures), with no error or wrong answer.
