@@ -36,7 +36,7 @@ So some set of hosts must be able to stop everything, and the question is only h
 | Code outside tests | 3 lines | about 600 |
 
 The 1,000 processes share 32 cores, so those times are mostly their waking. They had four gateways. With one gateway for each host, a listener's work about doubles in both designs.
-On three busy cores, 20 nodes went without all eight voters for ten minutes at 300 operations a second, and the longest stall was 59 ms. The ten minutes were not run at half of the peak.
+On three busy cores, 20 nodes went without all eight voters for ten minutes at 300 operations a second, and the longest stall was 59 ms. [Half of the peak](#ten-minutes-at-half-of-the-peak) came later.
 
 **The choice is close.** Heartbeats cost the same. Against hosts that fail independently, twenty voters are better: disks still open, stand-ins are still appointed, and there is no new rule.
 But four voters in four zones seldom die together by chance. They fail together for what they have in common: they write and replicate the log, take turns to run the balancer, and serve snapshots and excerpts.
@@ -73,3 +73,16 @@ A majority of the voters has every committed entry. A majority of the grantors n
 - Two mutants survived at first. One story asked a node that was cut off for its epoch, so none was ever due. In the other, the one node with the last epoch was itself a grantor.
 - A node was to ignore grantors that are behind it, so that two sides never serve at once. It was not built. They are at most one epoch apart, so their quorums meet, and a slow grantor would have cost sound nodes their leases.
 - A new host at another address looked like a deadlock, since recording its address is an epoch. It is none: the new host's heartbeats settle the barrier.
+
+## Ten minutes at half of the peak
+
+    paddock-bench voters --trials eight --away 10m --nodes 20
+
+This ran twice, on three cores that compilers shared, while the machine's load was 100 to 300 on 32 cores. Neither run had an error or a wrong answer, so guests do outlast the voters at that load. Neither shows the goal of 100 ms.
+
+| Operations a second | Longest stall |
+| --- | --- |
+| 1,397 | 2.7 s, after the voters' return. Tests with real processes had begun on the same cores. |
+| 1,222 | 991 ms, during the outage. The median request took 3.4 ms, and stalls over 100 ms came in irregular clusters. |
+
+The machine is the likely cause, but there was no calm run beside these to show that. It remains to be run on idle cores.
