@@ -91,7 +91,7 @@ A thread that yields while it polls may lose its core for a whole time slice. Fi
 ## Not tried
 
 - **A profile-guided build.** `cargo install` would not get it.
-- **Our own TLS records.** rustls copies each record twice more than needed, and allocates for it. That is about 3%, and not worth owning that code.
+- **Our own TLS records.** rustls copies each record twice more than needed, and allocates for it. That is about 3%, and not worth owning that code. [We later did it](gateway-path.md#what-changed).
 
 ## The runs at the end
 

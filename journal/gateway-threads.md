@@ -40,7 +40,7 @@ A quiet host now has one link to each drive instead of eight. The price is a han
 | 4 KiB writes | 33,300; 25 | 28,000; 33 |
 | 4 KiB reads | 53,000; 17 | 40,700; 25 |
 
-So only large requests get carriers. Their threads are then half idle: a stream of 8 MiB lies in two objects, and a drive's thread took 1.8 ms for each MiB.
+So only large requests got carriers, [until the core became cheaper](gateway-path.md#one-disk-on-many-cores). Their threads are then half idle: a stream of 8 MiB lies in two objects, and a drive's thread took 1.8 ms for each MiB.
 
 ## Wrong guesses
 
