@@ -32,6 +32,8 @@ pub(crate) struct GuestRequest {
     pub is_given_up: bool,
     /// Its client has lost the disk, so no further piece may start.
     pub is_fenced: bool,
+    /// See [`Output::Piece`](crate::Output::Piece). It holds for all pieces, even if the client closes meanwhile.
+    pub passes_pieces_on: bool,
     pub submitted_at: Time,
     /// What the request was aimed at when it was submitted.
     io_target: IoTarget,
@@ -75,6 +77,7 @@ impl GuestRequest {
             is_abandoned: false,
             is_given_up: false,
             is_fenced: false,
+            passes_pieces_on: false,
             submitted_at: now,
             io_target,
             parts,
@@ -197,13 +200,12 @@ impl GuestRequest {
         self.parts[part].weight
     }
 
-    pub(crate) fn has_several_parts(&self) -> bool {
-        self.parts.len() > 1
-    }
-
-    /// Takes the data that a piece of a read has found, and says where in the request it begins. Call this for every piece or
-    /// for none.
+    /// Takes the data that a piece of a read has found, if that goes to the client by itself. Also says where in the request
+    /// it begins.
     pub(crate) fn take_data(&mut self, part: usize) -> Option<(u32, Data)> {
+        if !self.passes_pieces_on || self.parts.len() == 1 {
+            return None;
+        }
         let Part { order, ref wanted, ref mut result, .. } = self.parts[part];
         let Some(Ok(PieceResult::Blocks(blocks))) = result else { return None };
         let mut data = Data::new();
