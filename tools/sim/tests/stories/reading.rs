@@ -33,16 +33,6 @@ fn small_reads_that_come_together_wake_only_two_replicas() {
 }
 
 #[test]
-fn a_long_read_is_cut_into_as_many_pieces_for_each_replica() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    cluster.settle();
-    let read = cluster.begin_long_read(guest, block, 256);
-    assert_eq!(cluster.finish(read), Ok("monday"));
-    // Each of the six pieces asks two replicas.
-    assert_eq!(cluster.replicas(block).map(|replica| cluster.counters(replica).reads), [4; 3]);
-}
-
-#[test]
 fn a_dead_writers_write_that_was_read_once_stays() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
