@@ -76,7 +76,9 @@ That gains a seventh for reads, for a tenth more CPU, and a tenth for writes. **
 | 32, and polling for 150 µs after each turn | 89, 101, 98 | 55, 61, 56 | 46, 43, 44 |
 | 32, and two carriers always | 91, 97, 81 | 58, 62, 57 | 46, 44, 50 |
 
-Each buys about as much rate as it costs CPU, so none was kept. With a carrier, neither thread is busy for more than seven tenths of the time: the 128 requests go round in one or two convoys, through six wake-ups.
+On a crowded machine, with all of these changes, three runs gave 62,000 reads (57-76) against 69,000 (56-73) before, for a quarter more CPU, and 45,000 writes (35-45) against 36,000 (30-40).
+
+Each switch buys about as much rate as it costs CPU, so none was kept. With a carrier, neither thread is busy for more than seven tenths of the time: the 128 requests go round in one or two convoys, through six wake-ups.
 A worker for each slot was not built. It would meet the same convoys, and the same cores: 250,000 reads at 35 µs need nine, and 150,000 writes at 75 µs need eleven.
 
 ## The lone 1 MiB read
@@ -85,9 +87,16 @@ A trace of system calls showed where 1,750 µs went: 190 until the drives had th
 250 for the checksum and the copy of the whole MiB, and 60 to wake the guest.
 
 - **Each piece now goes to a virtqueue as it arrives,** which leaves a quarter or less of those 250 µs. Sockets still get whole answers.
-- **Each replica gets as many pieces,** so a MiB has six. Without carriers that took 1,171 µs against 1,224, and with them 1,083, 992 and 1,143 against 1,185, 1,103 and 1,253. Three pieces took 1,280, and twelve 1,266.
+- **Six pieces, two for each replica, were not kept** ("Cut a long read into as many pieces for each replica"). Without carriers they took 1,171 µs against 1,224, and with them 1,083, 992 and 1,143 against 1,185, 1,103 and 1,253.
+  Three pieces took 1,280, and twelve 1,266. But once drives sent each large answer at once, pieces of 128 and 64 KiB gained nothing (0.98 and 1.03), and cost streams 7 to 17%.
 - **A lone request keeps no carriers.** It had them only after a stream. They cost a tenth more CPU or more, and were slower on a busy machine (1,343 against 1,224 µs) but faster on the idle one.
 - Polling saved 8% for a sixth more CPU, and was not kept.
+
+## The wave
+
+In three runs each of `paddock-bench wave --quick --scenarios kill --gateways 1 --rate 5000`, on eight cores of a crowded machine, the longest stall was 17.6, 12.1 and 10.5 ms after, and 11.4, 10.5 and 9.8 before.
+The calm runs had 9.8, 11.8 and 10.5, against 9.2, 10.5 and 9.8. **The newer build was a little worse in every pair,** and always ran first. We did not find out why.
+At 20,000 a second both were overloaded, and one run each stalled for 10.5 and 6.2 s.
 
 ## What stands in the way
 
