@@ -6,6 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use paddock_membership::{
     Disk, Event, Levelling, MAX_LEVELLINGS_OPENED, Reports, SpaceEstimate, Spares, State,
@@ -23,6 +24,11 @@ const PATIENCE_TICKS: u32 = 10;
 const MANY_DRIVES: usize = 128;
 const COLD_START_TICKS: u32 = 120;
 
+/// A review takes about 2 µs for each levelling that is open. So while nobody new is absent or about to be, it leaves the leader
+/// twenty times as long for its other work, up to this many ticks.
+const REST_PER_LEVELLING: Duration = Duration::from_micros(40);
+const MAX_REST_TICKS: u32 = 2;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Leveller {
     tuning: Tuning,
@@ -30,12 +36,32 @@ pub(crate) struct Leveller {
     tries: BTreeMap<SlotId, Tries>,
     reviewed: Position,
     reviewed_at: Time,
+    /// The absences at the last review, and whether they are still the same.
+    absences: (Absences, bool),
     /// The epoch in which the last review proposed levellings. Until they open, the next would have to list them all.
     proposed_in: Option<Epoch>,
     cold_start: Option<Time>,
     /// How many reports the plain absences needed at the last poll, and when some last came.
     progress: (usize, Time),
     due: Time,
+}
+
+/// Changes with each usual cause of many levellings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Absences {
+    last_reservation: Option<Position>,
+    suspects: usize,
+    absent_drives: usize,
+}
+
+impl Absences {
+    fn of(state: &State) -> Self {
+        Self {
+            last_reservation: state.last_reservation(),
+            suspects: state.suspects().count(),
+            absent_drives: state.drives().filter(|(_, record)| !record.state.is_present()).count(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +80,7 @@ impl Leveller {
             tries,
             reviewed,
             reviewed_at,
+            absences: Default::default(),
             proposed_in,
             cold_start: None,
             progress,
@@ -65,6 +92,7 @@ impl Leveller {
         let is_new = mem::replace(&mut self.reviewed, state.position()) != state.position();
         if is_new && (!self.tries.is_empty() || state.may_need_levelling()) {
             self.due = now;
+            self.absences.1 &= self.absences.0 == Absences::of(state);
         }
         self.proposed_in.take_if(|epoch| *epoch != state.epoch());
         if mem::replace(&mut self.progress.0, state.awaited_plain_reports()) > self.progress.0 {
@@ -79,7 +107,7 @@ impl Leveller {
             self.due = now + self.tuning.tick;
             return Vec::new();
         }
-        (self.reviewed_at, self.due) = (now, Time::NEVER);
+        (self.reviewed_at, self.due, self.absences) = (now, Time::NEVER, (Absences::of(state), true));
         let earlier = mem::take(&mut self.tries);
         let tries_of = |slot| {
             let after_rejoin = last_rejoin_in(state, slot);
@@ -94,7 +122,9 @@ impl Leveller {
     /// Each review visits every slot, so they are spaced.
     pub(crate) fn deadline(&self) -> Time {
         let gap = if self.proposed_in.is_some() { self.tuning.tick } else { self.tuning.batch_interval };
-        self.due.max(self.reviewed_at + gap)
+        let resting = u32::try_from(self.tries.len()).ok().filter(|_| self.absences.1).unwrap_or(0);
+        let rest = (REST_PER_LEVELLING * resting).min(self.tuning.tick * MAX_REST_TICKS);
+        self.due.max(self.reviewed_at + gap.max(rest))
     }
 
     fn open(
