@@ -54,6 +54,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long to wait for a request that only one particular node can answer.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_UNPROVEN_LOOKS: u32 = 15;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A block that has just been overwritten or repaired stays listed for a few seconds.
@@ -219,16 +220,33 @@ impl Client {
         mut watch: impl FnMut(&Status),
     ) -> Result<Status> {
         let began = Instant::now();
+        // A look that proves its node's quorum adds an entry to the log, which wakes every node. So only the last look needs
+        // to, and one now and then, in case the node has fallen behind.
+        let mut unproven_looks = 0;
         loop {
             let waited = began.elapsed();
             let request_timeout = timeout.saturating_sub(waited).clamp(QUORUM_TIMEOUT, REQUEST_TIMEOUT);
-            let request = Request::get(format!("/status?waited_ms={}", waited.as_millis()));
+            let is_proven = unproven_looks == 0;
+            unproven_looks = if is_proven { MAX_UNPROVEN_LOOKS } else { unproven_looks - 1 };
+            let freshness = if is_proven { "" } else { "&last_known=true" };
+            let request = Request::get(format!("/status?waited_ms={}{freshness}", waited.as_millis()));
             let obstacle = match self.ask::<Status>(&self.contacts, &request, request_timeout) {
+                Ok(Status { quorum: false, .. }) | Err(_) if !is_proven => {
+                    unproven_looks = 0;
+                    continue;
+                }
                 Err(problem) if problem.kind == Kind::Unreachable => {
+                    unproven_looks = 0;
                     "no node with a quorum answers".to_owned()
                 }
                 Err(problem) => return Err(problem),
-                Ok(status) if status.was_heard_within(waited) && is_reached(&status) => return Ok(status),
+                Ok(status) if status.was_heard_within(waited) && is_reached(&status) => {
+                    if is_proven {
+                        return Ok(status);
+                    }
+                    unproven_looks = 0;
+                    continue;
+                }
                 Ok(status) => {
                     watch(&status);
                     status.obstacle().to_owned()
@@ -241,7 +259,6 @@ impl Client {
                     .because(obstacle)
                     .next("paddock status"));
             }
-            // Each status request adds an entry to the cluster's log, so a long wait polls less often.
             thread::sleep((waited / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
         }
     }

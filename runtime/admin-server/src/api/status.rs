@@ -54,6 +54,9 @@ pub(super) async fn show(
     let report = cluster.report(freshness).await?;
     if !waiting.confirm_writes {
         let waited = Duration::from_millis(waiting.waited_ms);
+        if let Some(since) = began.checked_sub(waited).filter(|_| !waited.is_zero()) {
+            cluster.summon_older(&report, since);
+        }
         return Ok(Json(run_blocking(move || status_in(&report, waited, Some(&admin))).await));
     }
     let (report, asked) = await_gateways(&cluster, report, began).await?;
