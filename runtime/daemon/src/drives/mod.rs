@@ -6,6 +6,7 @@
 mod changes;
 mod config;
 mod conversion;
+mod core_waits;
 mod drive;
 mod key;
 mod offer;

@@ -22,6 +22,7 @@ use paddock_types::{DriveId, Peer, Time, Watermark};
 use paddock_wire::{Reply, ReplyBody, Request, RequestBody};
 
 use super::Drives;
+use super::core_waits::CoreWaits;
 use super::drive::{DriveInput, OpenDrive};
 use super::polling::Polling;
 use crate::displacement::THAW_INTERVAL;
@@ -61,6 +62,7 @@ pub(super) struct DriveThread {
     /// How far the store had come when its file was last seen in its place.
     seen_in_place: Watermark,
     polling: Polling,
+    core_waits: CoreWaits,
     inputs: Vec<ToReplica>,
     unsent: Unsent<Outgoing>,
     sendable: Vec<Outgoing>,
@@ -106,6 +108,7 @@ impl DriveThread {
             note,
             seen_in_place,
             polling,
+            core_waits: CoreWaits::default(),
             inputs,
             unsent,
             sendable,
@@ -243,6 +246,7 @@ impl DriveThread {
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
                 ReplicaEffect::Request { to, need, request } => {
+                    self.inputs.extend(self.core_waits.read(now).map(ToReplica::WaitedForCore));
                     self.unsent.push(Outgoing::Request(to, urgency_of(need), request))
                 }
                 ReplicaEffect::LinksIdle => self.links.close_all_but(KEPT_LINKS),

@@ -1,0 +1,85 @@
+//! Spaces the starts of paced tasks while the host is short of processor time.
+//!
+//! One epoch can give every drive a task for each of its slots. Most of those find nothing to copy, so the
+//! [pacer](super::pacer) never slows them. But each costs two hosts some wakeups, and perhaps a handshake and a revert check.
+//! Together they take every core that there is, and guests' requests and heartbeats then wait for seconds.
+//!
+//! So the drive's thread says how long it waits for a core, which is what each of its guests' requests does too. The gap
+//! between two starts grows while that is long, and otherwise shrinks to nothing.
+
+use std::time::Duration;
+
+use paddock_store_api::BlockStore;
+use paddock_types::Time;
+
+use crate::context::Context;
+
+/// The load grows with the square of the drives. Fewer than this have too few links to fill a host, and batch their queries.
+const MANY_DRIVES: usize = 64;
+/// A longer wait for a core widens the gap by half, and a shorter one narrows it by an eighth.
+const LONG_WAIT: Duration = Duration::from_millis(3);
+const MIN_GAP: Duration = Duration::from_millis(1);
+const MAX_GAP: Duration = Duration::from_millis(100);
+/// Guests may keep a host busy for ever. The gap is never so wide that the tasks which there are would take longer to start.
+const MAX_SPAN: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub(super) struct Starts {
+    gap: Duration,
+    last: Time,
+}
+
+impl Starts {
+    /// Takes how long the drive's thread has lately waited for a core, each time that it woke.
+    pub(super) fn observe(&mut self, cx: &Context<impl BlockStore>, wait: Duration, tasks: usize) {
+        self.gap = if cx.view.drives().len() < MANY_DRIVES {
+            Duration::ZERO
+        } else {
+            next_gap(self.gap, wait, tasks)
+        };
+    }
+
+    pub(super) fn begin(&mut self, now: Time) {
+        self.last = now;
+    }
+
+    pub(super) fn next_at(&self) -> Time {
+        self.last + self.gap
+    }
+}
+
+fn next_gap(gap: Duration, wait: Duration, tasks: usize) -> Duration {
+    let gap = if wait > LONG_WAIT { (gap * 3 / 2).max(wait) } else { gap * 7 / 8 };
+    let widest = MAX_GAP.min(MAX_SPAN / u32::try_from(tasks.max(1)).unwrap_or(u32::MAX));
+    Some(gap.min(widest)).filter(|&gap| gap >= MIN_GAP).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A host whose cores are full unless starts are `enough` apart. Returns the last hundred gaps.
+    fn gaps(enough: Duration, tasks: usize) -> Vec<Duration> {
+        let wait = |gap| if gap < enough { 4 * LONG_WAIT } else { LONG_WAIT / 4 };
+        let gaps = std::iter::successors(Some(MAX_GAP), |&gap| Some(next_gap(gap, wait(gap), tasks)));
+        gaps.skip(100).take(100).collect()
+    }
+
+    #[test]
+    fn the_gap_settles_near_what_the_host_can_bear_and_ends_when_that_is_idle() {
+        let enough = Duration::from_millis(30);
+        assert!(gaps(enough, 100).iter().all(|&gap| (enough * 3 / 4..enough * 3 / 2).contains(&gap)));
+        assert!(gaps(Duration::ZERO, 100).iter().all(Duration::is_zero));
+    }
+
+    #[test]
+    fn a_host_that_is_always_busy_still_starts_all_its_tasks_within_a_minute() {
+        for tasks in [1, 10_000] {
+            assert!(
+                gaps(Duration::MAX, tasks)
+                    .iter()
+                    .all(|&gap| gap * tasks as u32 <= MAX_SPAN && gap <= MAX_GAP)
+            );
+        }
+    }
+}
