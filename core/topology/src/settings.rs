@@ -36,6 +36,12 @@ impl Topology {
         u32::try_from(self.members().len()).unwrap_or(u32::MAX).max(self.settings.paced_as.into())
     }
 
+    /// The least time between the revert checks that a node sends for resyncs. A wave gives every node dozens of new links
+    /// within a second, and this keeps each grantor to some 3,000 checks in that second.
+    pub fn background_check_gap(&self) -> Duration {
+        Duration::from_micros(200) * self.paced_nodes()
+    }
+
     pub fn paced_drives(&self) -> usize {
         self.drives().len().max(12 * usize::from(self.settings.paced_as))
     }

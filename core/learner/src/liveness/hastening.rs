@@ -1,7 +1,7 @@
 //! Decides when a [revert check](super::checks) is sent, or a heartbeat before it is due, because a request waits for the
 //! answer. This file says *heartbeat* for both.
 //!
-//! Nothing here depends on the cluster's size. A process has one such heartbeat under way, and sends the next when that is
+//! No guest's wait depends on the cluster's size. A process has one such heartbeat under way, and sends the next when that is
 //! answered. So a guest waits for at most two round trips, and the voters set the pace: if all nodes ask at once, each
 //! voter's queue holds about one heartbeat of each, and grows no further.
 //!
@@ -55,7 +55,9 @@ impl Hastening {
         let mut at = now + debt.saturating_sub(heartbeat_interval(state) * BURST_INTERVALS);
         if let (Hastened::BackgroundCheck, Some((last, _))) = (kind, self.last) {
             let gap = self.round_trip * BACKGROUND_ROUND_TRIPS;
-            at = at.max(last + gap.clamp(MIN_BACKGROUND_GAP, MAX_BACKGROUND_GAP));
+            at = at.max(
+                last + gap.clamp(MIN_BACKGROUND_GAP, MAX_BACKGROUND_GAP).max(state.background_check_gap()),
+            );
         }
         self.wishes.entry((peer, kind)).and_modify(|earlier| *earlier = at.min(*earlier)).or_insert(at);
     }

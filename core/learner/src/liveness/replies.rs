@@ -38,14 +38,16 @@ impl Liveness {
         }
         let checked = self.checks.add(voter, reply.sent, state);
         self.tell_drives(now, heard, checked);
-        if self.answers.review_reservation(state) {
-            (self.heartbeat_at, self.may_skip) = (now, 0);
-        }
+        let outlasts_reservation = self.answers.review_reservation(state);
         if let Some(forgotten) = self.forgotten_by_predecessor(&reply) {
             reply.earlier_watermarks.raise_to(&forgotten);
         }
         self.lease.add(voter, &reply);
         self.renew_lease(now, state);
+        // An operator waits for that. Every node says it at once, and only the leader needs to hear it.
+        if outlasts_reservation {
+            self.send_with_silent(now, &Vec::from_iter(state.voters()), state);
+        }
     }
 
     pub(super) fn check_reply_received(
