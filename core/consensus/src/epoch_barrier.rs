@@ -13,17 +13,24 @@ use paddock_learner::liveness::{Attendance, heartbeat_interval};
 use paddock_membership::{Entry, Event, Proposal, State};
 use paddock_types::{NodeId, Position, Time};
 
+/// For this many leases after an epoch, the next one's barrier may take twice as long as that one's did.
+const SLOWNESS_LEASES: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct EpochBarrier {
     latest: Option<Position>,
     /// Present while an epoch waits for the latest barrier.
     wait: Option<Wait>,
+    /// When the last epoch was let through, and how long its last barrier had taken.
+    last_passed: (Time, Duration),
 }
 
 struct Wait {
     since: Time,
     /// A longer wait ends with another barrier.
     allowance: Duration,
+    /// The epoch has waited for an earlier barrier too. Dead nodes held up only that one, so this shows the pace of slow ones.
+    is_repeat: bool,
     /// `None` until the barrier is committed.
     missing: Option<BTreeSet<NodeId>>,
     /// The position and the leaving nodes with which those were last found to be a quorum. Finding that out visits many
@@ -77,13 +84,27 @@ impl EpochBarrier {
             }
             // Nodes that confirmed early in a long wait may have been cut off since.
             if now - wait.since < wait.allowance {
-                self.wait = None;
+                (self.last_passed, self.wait) = ((now, now - wait.since), None);
                 return NextEntry::MayBeginEpoch;
             }
         }
         // A fixed allowance would starve the epochs of a slow cluster.
-        let allowance = self.wait.as_ref().map_or(heartbeat_interval(state), |last| last.allowance * 2);
-        self.wait = Some(Wait { since: now, allowance, missing: None, blocked: None });
+        let (passed_at, took) = self.last_passed;
+        let allowance = match &self.wait {
+            Some(last) if last.is_repeat => (now - last.since) * 2,
+            Some(last) => last.allowance * 2,
+            None if now < passed_at + state.settings().lease * SLOWNESS_LEASES => {
+                heartbeat_interval(state).max(took * 2)
+            }
+            None => heartbeat_interval(state),
+        };
+        self.wait = Some(Wait {
+            since: now,
+            allowance,
+            is_repeat: self.wait.is_some(),
+            missing: None,
+            blocked: None,
+        });
         self.latest = Some(state.position().next());
         NextEntry::Barrier
     }
