@@ -3,7 +3,7 @@
 //! No request waits for such an entry, so it needs neither a barrier nor the gap between two epochs.
 
 use paddock_membership::{Event, HELD_HANDOVERS, State};
-use paddock_types::Time;
+use paddock_types::{Epoch, SlotId, Time};
 
 use crate::Tuning;
 use crate::epoch_gaps::EpochGaps;
@@ -12,6 +12,8 @@ use crate::queue::Waiting;
 /// About what a report takes in an entry. Measuring thousands of them in every turn would take too long.
 const BYTES_PER_EVENT: usize = 40;
 const BYTES_PER_MOVE: usize = 4;
+const MANY_NODES: u32 = 200;
+const FEW_MOVES: usize = 32;
 
 /// When the next entry of reports is due. Each entry wakes every process, so reports gather for a tick, unless they fill
 /// an entry or are the last.
@@ -44,5 +46,16 @@ pub(crate) fn is_wave(state: &State, tuning: &Tuning) -> bool {
 
 /// Whether the event is a report whose handovers are to wait.
 pub(crate) fn is_held(event: &Event, state: &State, tuning: &Tuning, gaps: &EpochGaps) -> bool {
-    matches!(event, Event::MovesResynced { .. }) && is_wave(state, tuning) && !gaps.ends_a_stall(event, state)
+    let Event::MovesResynced { moves, .. } = event else { return false };
+    (is_wave(state, tuning) || is_of_a_return_among_many(moves, state)) && !gaps.ends_a_stall(event, state)
+}
+
+/// A large cluster's epochs are over half a second apart, and each wastes the answers that are under way. So even one host's
+/// fills would take a dozen. A levelling's reports are not held for that, since its slot has no slack meanwhile.
+fn is_of_a_return_among_many(moves: &[(SlotId, Epoch)], state: &State) -> bool {
+    let is_fill = |&(slot, _): &(SlotId, Epoch)| state.slot(slot).is_some_and(|it| it.is_home_fill());
+    state.has(HELD_HANDOVERS)
+        && state.paced_nodes() >= MANY_NODES
+        && state.plain_moves() > FEW_MOVES
+        && moves.first().is_some_and(is_fill)
 }
