@@ -92,6 +92,8 @@ fn repeat_while_unready<C, T>(
 ) -> Outcome<T> {
     let (mut request, mut client, mut renewed_at) = (reservation.clone(), as_of_now()?, None);
     let lasts = Duration::from_secs(request.lasts_seconds);
+    // The time spent on stand-ins does not count against a replica that falls behind meanwhile.
+    let mut behind_from = Duration::ZERO;
     loop {
         let asked_at = Instant::now();
         let problem = match ask(&client, &request) {
@@ -102,8 +104,8 @@ fn repeat_while_unready<C, T>(
         if problem.code == MaintenanceReservation::STAND_INS_PENDING
             && began.elapsed() < limit.max(STAND_IN_WAIT)
         {
-            (request.renew, renewed_at) = (true, Some(asked_at));
-        } else if !is_behind || began.elapsed() >= limit {
+            (request.renew, renewed_at, behind_from) = (true, Some(asked_at), began.elapsed());
+        } else if !is_behind || began.elapsed() >= limit.saturating_add(behind_from) {
             let end = format!("paddock maintenance end {}, which stay reserved", request.nodes.join(" "));
             let says_so = problem.next.as_ref().is_some_and(|next| next.contains(&end));
             return Err(if renewed_at.is_some() && !says_so && problem.code != "overtaken" {
