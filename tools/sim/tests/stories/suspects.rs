@@ -381,3 +381,19 @@ fn a_node_that_announces_its_stop_is_covered_before_any_quorum_needs_both_others
     assert!(scene.longest_stall_in(TIME_TO_COVER) < PROMPTLY);
     assert_eq!((scene.suspicion(stopping), scene.stand_in()), (Suspicion::Clear, None));
 }
+
+#[test]
+fn a_large_cluster_is_more_patient_with_a_late_node_while_many_others_have_been_late() {
+    for (late_ones, is_suspected) in [(1, true), (3, false)] {
+        let mut scene = Scene::of(Sim::new().nodes(12).paced_as(1000));
+        let others = scene.cluster.nodes_but(&scene.cluster.voters());
+        let hidden = Vec::from_iter(others[1..=late_ones].iter().map(|&node| scene.hide_heartbeats(node)));
+        scene.cluster.run_for(3 * MOMENT);
+        hidden.into_iter().for_each(|it| scene.cluster.release(it));
+
+        scene.hide_heartbeats(others[0]);
+        let is_silent = |cluster: &Cluster| cluster.member(others[0]).suspicion == Suspicion::Silent;
+        assert_eq!(scene.cluster.comes_within(6 * MOMENT, is_silent), is_suspected);
+        assert!(scene.cluster.comes_within(5 * MOMENT, is_silent));
+    }
+}

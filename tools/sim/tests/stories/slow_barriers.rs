@@ -1,0 +1,35 @@
+//! Two slow hosts are a quorum of some slot, so each epoch waits for one of them (epoch-barrier rule).
+
+use std::time::Duration;
+
+use paddock_sim::story::{Cluster, HostId, Sim, Thread};
+
+use crate::monday;
+
+const LAG: Duration = Duration::from_millis(1500);
+
+/// How long an epoch takes while these hosts follow the log only once in each [`LAG`].
+fn time_for_an_epoch(cluster: &mut Cluster, slow: &[HostId]) -> Duration {
+    let (began, before) = (cluster.age(), cluster.state().epoch());
+    slow.iter().for_each(|&host| cluster.pause(host, &[Thread::Control]));
+    cluster.ask_for_epoch();
+    while cluster.state().epoch() == before {
+        cluster.run_for(LAG);
+        slow.iter().for_each(|&host| cluster.resume(host));
+        cluster.run_for(Duration::from_micros(100));
+        slow.iter().for_each(|&host| cluster.pause(host, &[Thread::Control]));
+        cluster.run_for(Duration::from_millis(10));
+    }
+    slow.iter().for_each(|&host| cluster.resume(host));
+    cluster.age() - began
+}
+
+#[test]
+fn only_the_first_epoch_beside_two_slow_hosts_waits_for_them_more_than_once() {
+    let (mut cluster, _, block) = monday(Sim::new().nodes(7));
+    let slow = Vec::from_iter(cluster.replicas(block).into_iter().filter(|&it| cluster.leader() != Some(it)).take(2));
+
+    let [first, second] = [(); 2].map(|()| time_for_an_epoch(&mut cluster, &slow));
+
+    assert!(first > 2 * LAG && second < 2 * LAG, "{first:?}, and then {second:?}");
+}
