@@ -85,6 +85,9 @@ pub enum Need {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Queue {
     pub priority: Priority,
+    /// An epoch or a timer has set the task for many slots at once. A repair is for one that is known to lack something, so
+    /// it neither queues behind those nor is [spaced](super::starts).
+    pub is_bulk: bool,
     pub is_anti_entropy: bool,
 }
 
@@ -208,7 +211,8 @@ impl Goal {
     }
 
     pub(super) fn queue(self) -> Queue {
-        Queue { priority: self.priority, is_anti_entropy: self.reason.is_anti_entropy() }
+        let is_bulk = self.priority.is_paced() && self.reason != Reason::Repair;
+        Queue { priority: self.priority, is_bulk, is_anti_entropy: self.reason.is_anti_entropy() }
     }
 
     /// Whether the answer of this holder brings the task closer to [enough](Self::is_enough).

@@ -27,7 +27,9 @@ fn time_for_an_epoch(cluster: &mut Cluster, slow: &[HostId]) -> Duration {
 #[test]
 fn only_the_first_epoch_beside_two_slow_hosts_waits_for_them_more_than_once() {
     let (mut cluster, _, block) = monday(Sim::new().nodes(7));
-    let slow = Vec::from_iter(cluster.replicas(block).into_iter().filter(|&it| cluster.leader() != Some(it)).take(2));
+    let slow = Vec::from_iter(
+        cluster.replicas(block).into_iter().filter(|&it| cluster.leader() != Some(it)).take(2),
+    );
 
     let [first, second] = [(); 2].map(|()| time_for_an_epoch(&mut cluster, &slow));
 
