@@ -19,9 +19,13 @@ const MANY_DRIVES: usize = 64;
 /// A longer wait for a core widens the gap by half, and a shorter one narrows it by an eighth.
 const LONG_WAIT: Duration = Duration::from_millis(3);
 const MIN_GAP: Duration = Duration::from_millis(1);
+/// Guests may keep a host busy for ever. So the gap is never wider than the first, nor so wide that the tasks which there are
+/// would take longer than the second to start.
 const MAX_GAP: Duration = Duration::from_millis(100);
-/// Guests may keep a host busy for ever. The gap is never so wide that the tasks which there are would take longer to start.
 const MAX_SPAN: Duration = Duration::from_secs(60);
+/// Both are this many times as long while no levelling or returning drive's fill waits. After a cold start every drive of
+/// the host has a task for each of its slots, and a guest's object is resynced out of turn anyway.
+const UNHURRIED_FACTOR: u32 = 12;
 
 #[derive(Debug, Default)]
 pub(super) struct Starts {
@@ -31,12 +35,24 @@ pub(super) struct Starts {
 
 impl Starts {
     /// Takes how long the drive's thread has lately waited for a core, each time that it woke.
-    pub(super) fn observe(&mut self, cx: &Context<impl BlockStore>, wait: Duration, tasks: usize) {
+    pub(super) fn observe(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        wait: Duration,
+        tasks: usize,
+        is_urgent: bool,
+    ) {
+        let widest = widest_gap(tasks) * if is_urgent { 1 } else { UNHURRIED_FACTOR };
         self.gap = if cx.view.drives().len() < MANY_DRIVES {
             Duration::ZERO
         } else {
-            next_gap(self.gap, wait, tasks)
+            next_gap(self.gap, wait, widest)
         };
+    }
+
+    /// A move at a catch-up's pace has opened, which must not wait out a gap that was set for other tasks.
+    pub(super) fn hurry(&mut self) {
+        self.gap = self.gap.min(MAX_GAP);
     }
 
     pub(super) fn begin(&mut self, now: Time) {
@@ -48,9 +64,12 @@ impl Starts {
     }
 }
 
-fn next_gap(gap: Duration, wait: Duration, tasks: usize) -> Duration {
+fn widest_gap(tasks: usize) -> Duration {
+    MAX_GAP.min(MAX_SPAN / u32::try_from(tasks.max(1)).unwrap_or(u32::MAX))
+}
+
+fn next_gap(gap: Duration, wait: Duration, widest: Duration) -> Duration {
     let gap = if wait > LONG_WAIT { (gap * 3 / 2).max(wait) } else { gap * 7 / 8 };
-    let widest = MAX_GAP.min(MAX_SPAN / u32::try_from(tasks.max(1)).unwrap_or(u32::MAX));
     Some(gap.min(widest)).filter(|&gap| gap >= MIN_GAP).unwrap_or_default()
 }
 
@@ -61,7 +80,8 @@ mod tests {
     /// A host whose cores are full unless starts are `enough` apart. Returns the last hundred gaps.
     fn gaps(enough: Duration, tasks: usize) -> Vec<Duration> {
         let wait = |gap| if gap < enough { 4 * LONG_WAIT } else { LONG_WAIT / 4 };
-        let gaps = std::iter::successors(Some(MAX_GAP), |&gap| Some(next_gap(gap, wait(gap), tasks)));
+        let gaps =
+            std::iter::successors(Some(MAX_GAP), |&gap| Some(next_gap(gap, wait(gap), widest_gap(tasks))));
         gaps.skip(100).take(100).collect()
     }
 
@@ -73,7 +93,7 @@ mod tests {
     }
 
     #[test]
-    fn a_host_that_is_always_busy_still_starts_all_its_tasks_within_a_minute() {
+    fn a_host_that_is_always_busy_still_starts_all_its_levellings_within_a_minute() {
         for tasks in [1, 10_000] {
             assert!(
                 gaps(Duration::MAX, tasks)
