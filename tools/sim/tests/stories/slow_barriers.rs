@@ -25,7 +25,7 @@ fn time_for_an_epoch(cluster: &mut Cluster, slow: &[HostId]) -> Duration {
 }
 
 #[test]
-fn only_the_first_epoch_beside_two_slow_hosts_waits_for_them_more_than_once() {
+fn later_epochs_beside_two_slow_hosts_wait_less_than_half_as_long_as_the_first() {
     let (mut cluster, _, block) = monday(Sim::new().nodes(7));
     let slow = Vec::from_iter(
         cluster.replicas(block).into_iter().filter(|&it| cluster.leader() != Some(it)).take(2),
@@ -33,5 +33,5 @@ fn only_the_first_epoch_beside_two_slow_hosts_waits_for_them_more_than_once() {
 
     let [first, second] = [(); 2].map(|()| time_for_an_epoch(&mut cluster, &slow));
 
-    assert!(first > 2 * LAG && second < 2 * LAG, "{first:?}, and then {second:?}");
+    assert!(2 * second < first, "{first:?}, and then {second:?}");
 }
