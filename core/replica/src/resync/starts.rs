@@ -98,7 +98,7 @@ mod tests {
             assert!(
                 gaps(Duration::MAX, tasks)
                     .iter()
-                    .all(|&gap| gap * tasks as u32 <= MAX_SPAN && gap <= MAX_GAP)
+                    .all(|&gap| gap * u32::try_from(tasks).unwrap() <= MAX_SPAN && gap <= MAX_GAP)
             );
         }
     }
