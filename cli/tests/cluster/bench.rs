@@ -151,6 +151,13 @@ fn a_night_of_snapshots_makes_no_epoch_and_fails_no_disk_with_a_node_down() {
 }
 
 #[test]
+fn the_disks_of_a_small_mirror_read_back_at_the_other_site() {
+    let results = bench(&Scratch::new(), "mirror --nodes 3 --disks 4 --span 1M --lag 2 --seconds 3");
+
+    assert!(results["log_entries_per_second"][1].as_f64() > Some(0.0), "{results}");
+}
+
+#[test]
 fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history() {
     let results = bench(&Scratch::new(), "month --quick");
 

@@ -15,6 +15,7 @@ mod hosts;
 mod interrupt;
 mod load;
 mod maintenance;
+mod mirror;
 mod month;
 mod native;
 mod neighbours;
@@ -70,6 +71,7 @@ enum Benchmark {
     Backups(backups::Args),
     Catalogue(catalogue::Args),
     Night(night::Args),
+    Mirror(mirror::Args),
     Neighbours(neighbours::Args),
     Transports(transports::Args),
     Restarts(restarts::Args),
@@ -124,6 +126,7 @@ impl Cli {
             Benchmark::Backups(args) => self.publish(&backups::run(args)?),
             Benchmark::Catalogue(args) => self.publish(&catalogue::run(args)?),
             Benchmark::Night(args) => self.publish(&night::run(args)?),
+            Benchmark::Mirror(args) => self.publish(&mirror::run(args)?),
             Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
             Benchmark::Transports(args) => self.publish(&transports::run(args)?),
             Benchmark::Restarts(args) => self.publish(&restarts::run(args)?),

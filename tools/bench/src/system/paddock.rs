@@ -301,7 +301,7 @@ impl Paddock {
             .map(drop)
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(line.split(' ')).env("PADDOCK_CONFIG", self.cluster.admin_config());
         command
