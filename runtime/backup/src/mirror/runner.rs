@@ -1,6 +1,6 @@
 //! `paddock mirror run`. One thread looks for work and reports, and others do the work, each for one group at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,13 +15,16 @@ const SURVEYS_IN_A_LAG: u32 = 60;
 const REPORTS_IN_A_LAG: u32 = 8;
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// A first copy can take hours, and the other groups must not wait for it.
+const MAX_FIRST_COPIES: usize = WORKERS / 4;
 /// A group that has failed is left alone for this many surveys.
 const RETRY_PAUSES: u32 = 4;
 
 /// What the service remembers of its groups, by their ids.
 #[derive(Default)]
 struct Work {
-    busy: BTreeSet<u64>,
+    /// Each with whether it is getting its first copy.
+    busy: BTreeMap<u64, bool>,
     /// When each failed, and why. The same reason is not logged twice in a row.
     failed: BTreeMap<u64, (Instant, Problem)>,
 }
@@ -64,12 +67,14 @@ impl Mirrors<'_> {
                 let outcome = self.own_survey().and_then(|Survey { groups, store }| {
                     store?;
                     let stretch = stretch(&groups, self.backups.config.shard.count());
-                    for group in groups.iter().filter(|it| !was_busy.contains(&it.id)) {
+                    for group in groups.iter().filter(|it| !was_busy.contains_key(&it.id)) {
                         let period = Duration::from_secs(group.policy.lag).mul_f64(stretch) / 2;
                         let mut work = lock(&work);
                         let rests = work.failed.get(&group.id).is_some_and(|it| it.0.elapsed() < pause * RETRY_PAUSES);
-                        if !rests && self.has_work(group, period) {
-                            work.busy.insert(group.id);
+                        let is_first = group.awaits_first_copy();
+                        let must_wait = is_first && work.busy.values().filter(|&&it| it).count() >= MAX_FIRST_COPIES;
+                        if !rests && !must_wait && self.has_work(group, period) {
+                            work.busy.insert(group.id, is_first);
                             queue.send((group.clone(), period)).expect("the workers last for ever");
                         }
                     }

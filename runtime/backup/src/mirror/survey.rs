@@ -232,6 +232,11 @@ impl Group<'_> {
         self.peer(site).filter(|peer| self.side() != MirrorSide::Standby && peer.term >= self.term(site))
     }
 
+    pub(super) fn awaits_first_copy(&self) -> bool {
+        let is_stored = self.notes.iter().any(|note| matches!(note, Note::Point { .. } | Note::Ack(_)));
+        self.point().is_none() && (self.side() == MirrorSide::Standby || !is_stored)
+    }
+
     pub(super) fn acks(&self) -> impl Iterator<Item = MirrorPoint> {
         self.notes.iter().filter_map(|note| if let Note::Ack(point) = note { Some(*point) } else { None })
     }
