@@ -135,15 +135,17 @@ impl History {
     }
 }
 
-/// The time of the newest moment of which each of a group's disks has a sound point. One that has never been stored in a
-/// group is left out.
+/// The time of the newest moment of which each of a group's disks has a sound point. A disk counts from its first point in a
+/// group, or one that joins while another's uploads fail would leave the others with no such moment.
 pub(crate) fn newest_common_time(group: &[History]) -> Option<u64> {
     let times_of = |history: &History| {
-        let mut points = history.points().filter(|it| it.group_digest.is_some()).peekable();
-        points.peek()?;
-        Some(BTreeSet::from_iter(points.filter(|it| history.is_sound(it)).map(|it| it.time)))
+        let points = Vec::from_iter(history.points().filter(|it| it.group_digest.is_some()));
+        let first = points.iter().map(|it| it.time).min()?;
+        Some((first, BTreeSet::from_iter(points.iter().filter(|it| history.is_sound(it)).map(|it| it.time))))
     };
-    group.iter().filter_map(times_of).reduce(|common, times| &common & &times)?.pop_last()
+    let disks = Vec::from_iter(group.iter().filter_map(times_of));
+    let times = disks.iter().flat_map(|(_, times)| times).copied();
+    times.filter(|time| disks.iter().all(|(first, own)| time < first || own.contains(time))).max()
 }
 
 #[cfg(test)]
@@ -177,6 +179,20 @@ mod tests {
             let first = PointId { snapshot: 1, nonce: 0 };
             assert_eq!(history(objects).successors(first, 2).is_some(), is_needless, "{objects}");
         }
+    }
+
+    #[test]
+    fn a_disk_that_joins_a_group_does_not_hide_its_last_whole_moment() {
+        let disk = |times: &[u64]| {
+            let mut history = History::new(Source { cluster: "c".into(), disk: 1 });
+            for time in times {
+                history.add(&format!("{time}-0.{time}-0.full.{time}.nightly.name.group"));
+            }
+            history
+        };
+        let (stored, failing, joined) = (disk(&[1, 2, 3, 5]), disk(&[1, 2]), disk(&[4, 5]));
+        assert_eq!(newest_common_time(&[stored.clone(), failing, joined.clone()]), Some(2));
+        assert_eq!(newest_common_time(&[stored, joined, disk(&[])]), Some(5));
     }
 
     #[test]

@@ -116,7 +116,8 @@ impl Backups<'_> {
             Ok(manifests)
         });
         let mut manifests = match checked {
-            Err(problem) if problem.code != "store" => {
+            // If the store answers otherwise, it may refuse that object for ever, and so stop every later backup.
+            Err(problem) if problem.code != "store" || self.check_store().is_ok() => {
                 self.watcher.remark(&format!("{} needs a full backup: {problem}", order.disk.name));
                 return Ok(None);
             }

@@ -5,7 +5,6 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -22,7 +21,8 @@ pub(super) struct Executioner {
 #[derive(Default)]
 struct Shared {
     sentence: Mutex<Option<Sentence>>,
-    is_cut: AtomicBool,
+    /// Requests that begin like this do not reach the server.
+    cut: Mutex<Option<&'static str>>,
 }
 
 struct Sentence {
@@ -90,9 +90,9 @@ impl Executioner {
         path
     }
 
-    /// While the link is cut, no request reaches the server.
-    pub(super) fn cut(&self, is_cut: bool) {
-        self.shared.is_cut.store(is_cut, Ordering::Relaxed);
+    /// Cuts off the requests that begin like this, or with `None` passes all again.
+    pub(super) fn cut(&self, beginning: Option<&'static str>) {
+        *self.shared.cut.lock().unwrap() = beginning;
     }
 
     /// Returns whether the command was killed. Otherwise it has succeeded with no more calls than that.
@@ -132,7 +132,8 @@ fn pass_on(mut client: TcpStream, mut server: TcpStream, shared: &Shared) -> io:
         let begins_request = ["GET /", "PUT /", "POST /", "HEAD /", "DELETE /"]
             .iter()
             .any(|it| buffer.starts_with(it.as_bytes()));
-        if shared.is_cut.load(Ordering::Relaxed) || (begins_request && !shared.admit_call()) {
+        let is_cut = shared.cut.lock().unwrap().is_some_and(|it| buffer.starts_with(it.as_bytes()));
+        if is_cut || (begins_request && !shared.admit_call()) {
             break;
         }
         server.write_all(&buffer[..length])?;

@@ -137,6 +137,27 @@ fn a_runner_that_is_killed_at_any_call_to_the_store_leaves_only_points_that_rest
     assert_eq!(nights.assert_every_point_restores(), [3, 4]);
 }
 
+/// So it is with a bad sector beneath a folder, or an object that has been moved to an archive.
+#[test]
+fn a_chain_whose_data_the_store_refuses_to_read_does_not_stop_the_backups() {
+    let rig = small_cluster(1);
+    let server = Server::beside(&rig);
+    let executioner = Executioner::before(&server);
+    let init = format!(
+        "paddock backup init s3://backups/live --endpoint http://{} --key-copy copy.key",
+        executioner.address
+    );
+    succeed(&mut server.bash(&rig, &init));
+    let mut nights = Nights::new(&rig, "snapshots = 9\nbackups = 9\nread_back_every = '1s'");
+    nights.day_and_night();
+
+    executioner.cut(Some("GET /backups/live/_data/"));
+    nights.day_and_night();
+    executioner.cut(None);
+
+    assert_eq!(nights.assert_every_point_restores(), [1, 2]);
+}
+
 #[test]
 fn a_bucket_needs_its_own_keys_and_a_refusal_leaves_no_configuration() {
     let rig = small_cluster(1);

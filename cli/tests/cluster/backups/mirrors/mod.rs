@@ -176,9 +176,9 @@ fn a_running_guest_s_disks_follow_through_a_cut_link_and_take_over_at_one_moment
         }
         assert_eq!(audited(), before, "the routine is not audited");
 
-        link.cut(true);
+        link.cut(Some(""));
         until("both sites tell", || [&a, &b].iter().all(|rig| exception(rig, "MIRROR_LAGGING").is_some()));
-        link.cut(false);
+        link.cut(None);
         follows();
         until("both sites are content", || {
             [&a, &b].iter().all(|rig| exception(rig, "MIRROR_LAGGING").is_none())
