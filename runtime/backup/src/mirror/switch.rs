@@ -12,6 +12,10 @@ use crate::{Result, in_parallel, summarise};
 
 /// How long a promotion waits for a runner that has one of the group's disks, and gets no further.
 const RUNNER_PATIENCE: Duration = Duration::from_secs(5);
+/// One attempt can outlast that patience.
+const LEAST_ATTEMPTS: u32 = 4;
+/// The codes of failures that no runner causes.
+const LASTING: [&str; 5] = ["store", "mirror_split", "mirror_differs", "no_point", "disk_exists"];
 /// A VM that has just been stopped may still count as its disk's client.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -152,7 +156,7 @@ impl Mirrors<'_> {
                     _ = self.cluster.admin().abandon_apply(&disk.exact_name(), unfinished.copy);
                 }
             }
-            return catch_up(group);
+            return self.again_on_conflict(group, catch_up);
         }
         outcome
     }
@@ -203,29 +207,25 @@ impl Mirrors<'_> {
         Ok(())
     }
 
-    /// Repeats a step that a runner has got in the way of, for as long as the group gets further.
+    /// Repeats a step that a runner may have got in the way of, for as long as the group gets further. A runner can take a
+    /// disk, a snapshot or an object away, so most failures may be its doing.
     pub(super) fn again_on_conflict(
         &self,
         group: &mut Group,
         step: impl Fn(&mut Group) -> Result<()>,
     ) -> Result<()> {
-        let (mut since, mut reached) = (Instant::now(), group.point());
+        let (mut since, mut attempts, mut reached) = (Instant::now(), 0, group.point());
         loop {
+            attempts += 1;
+            let is_patient = || attempts < LEAST_ATTEMPTS || since.elapsed() < RUNNER_PATIENCE;
             match step(group) {
-                Err(problem)
-                    if matches!(problem.kind, Kind::Conflict | Kind::NotFound)
-                        && !["mirror_split", "no_point", "disk_exists"].contains(&&*problem.code) =>
-                {
-                    if since.elapsed() > RUNNER_PATIENCE {
-                        return Err(problem);
-                    }
-                }
+                Err(problem) if !LASTING.contains(&&*problem.code) && is_patient() => {}
                 outcome => return outcome,
             }
             thread::sleep(RETRY_PAUSE);
             self.survey_again(group)?;
             if group.point() > reached {
-                (since, reached) = (Instant::now(), group.point());
+                (since, attempts, reached) = (Instant::now(), 0, group.point());
             }
         }
     }
