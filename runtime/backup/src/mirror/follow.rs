@@ -113,10 +113,6 @@ impl Mirrors<'_> {
             for name in &unfit {
                 self.note(group, Note::Wish { disk: digest(name), point: Some(point) })?;
             }
-            self.remark(format!(
-                "asking the source for a full copy of {}, since its diff does not fit",
-                unfit.join(", ")
-            ));
             return self.delete_notes(group, |it| it == note);
         }
         for (disk, part) in disks.iter().zip(&parts) {
@@ -134,6 +130,10 @@ impl Mirrors<'_> {
     fn apply_part(&self, group: &Group, term: u32, point: MirrorPoint, part: &Part) -> Result<Option<Disk>> {
         let (name, admin) = (&part.manifest.disk, self.cluster.admin());
         let checksum = part.manifest.checksum.to_string();
+        let misfit = |cause: &str| {
+            self.remark(format!("{name} needs a full copy for {}: {cause}", point.snapshot(group.id)));
+            None
+        };
         let open = || {
             Reader::new(Download::new(&self.backups, part.stream(), BYTES_AHEAD, &|_| ())).map_err(unreadable)
         };
@@ -144,14 +144,14 @@ impl Mirrors<'_> {
                 let mark = group.new_mark(term, MirrorSide::Standby, None, 1);
                 self.cluster.import(name, &mut open()?, Some(mark)).map(drop)
             }
-            None => return Ok(None),
+            None => return Ok(misfit("this site lacks the disk")),
         };
         // Whatever the outcome, another runner may have applied the point meanwhile.
         let disk = self.find_standby(group, name, point)?;
         let Some((disk, snapshot)) = disk.as_ref().and_then(|it| Some((it, group.snapshot_at(it, point)?)))
         else {
             return match outcome {
-                Err(problem) if MISFITS.contains(&&*problem.code) => Ok(None),
+                Err(problem) if MISFITS.contains(&&*problem.code) => Ok(misfit(&problem.message)),
                 outcome => outcome.and(Err(moved_on())),
             };
         };
@@ -162,7 +162,10 @@ impl Mirrors<'_> {
             // A runner was killed before it recorded that. The next diff would have to read the whole disk.
             None => admin
                 .note_checksum(&disk.exact_name(), &SnapshotChecksum { snapshot: snapshot.id, checksum })?,
-            Some(_) => return remove_snapshots(self.cluster, disk, [snapshot]).map(|()| None),
+            Some(_) => {
+                return remove_snapshots(self.cluster, disk, [snapshot])
+                    .map(|()| misfit("its checksum differs"));
+            }
         }
         Ok(Some(disk.clone()))
     }

@@ -125,6 +125,16 @@ impl Mirrors<'_> {
     }
 
     fn send_unsent(&self, group: &mut Group) -> Result<()> {
+        // A disk may have joined since the survey, and have been demoted with the others.
+        if group.mark().is_some_and(|it| it.side == MirrorSide::Demoted && it.disks != group.members().len())
+        {
+            return Err(Problem::new(
+                Kind::Conflict,
+                "group_incomplete",
+                "a disk that was demoted with it is missing",
+            )
+            .next("put that disk and its label back; or promote the group here, and demote it again"));
+        }
         let Backlog { pending, acknowledged, .. } = group.backlog();
         for (point, previous) in group.unsent(&self.site) {
             let (mut parts, mut granted) = (Vec::new(), Vec::new());

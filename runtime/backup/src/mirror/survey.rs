@@ -146,12 +146,22 @@ impl Mirrors<'_> {
         self.refresh(group, disks)
     }
 
+    /// Looks the disks up until two rounds agree. If a mark or a snapshot came between two of them, a part of the group
+    /// would pass for all of it.
     pub(super) fn refresh(&self, group: &mut Group, disks: &[Disk]) -> Result<()> {
-        for disk in disks {
-            let fresh = self.cluster.admin().disk(&disk.exact_name())?;
-            group.disks.retain(|it| it.id != disk.id);
-            group.disks.push(fresh);
+        let look_up =
+            || disks.iter().map(|it| self.cluster.admin().disk(&it.exact_name())).collect::<Result<Vec<_>>>();
+        let progress =
+            |disk: &Disk| (disk.mirror.clone(), Vec::from_iter(disk.snapshots.iter().map(|it| it.id)));
+        let mut fresh = look_up()?;
+        while disks.len() > 1 {
+            let earlier = std::mem::replace(&mut fresh, look_up()?);
+            if earlier.iter().map(progress).eq(fresh.iter().map(progress)) {
+                break;
+            }
         }
+        group.disks.retain(|old| disks.iter().all(|it| it.id != old.id));
+        group.disks.extend(fresh);
         Ok(())
     }
 }

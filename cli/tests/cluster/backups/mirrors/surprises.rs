@@ -141,6 +141,23 @@ fn a_demotion_and_a_mistaken_promotion_can_be_taken_back() {
 }
 
 #[test]
+fn a_demoted_group_sends_no_point_that_lacks_one_of_its_disks() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    Counter::at(&a, 0).count(5);
+    a.run("mirror demote dr");
+    shell(&a, "rm store/_mirrors/dr/state/*/point.*; paddock disk label log mirror=off");
+
+    refused(&a, "mirror run --once", "group_incomplete");
+
+    refused(&b, "mirror promote dr", "not_demoted");
+    a.run("disk label log mirror=dr");
+    a.run("mirror demote dr");
+    b.run("mirror promote dr");
+    assert_eq!(moment_of(&b, ""), 5);
+}
+
+#[test]
 fn a_mirror_touches_no_disk_of_the_standby_s_own_and_the_source_keeps_only_so_many_points() {
     let (a, b) = sites();
     b.run("disk create log 1M");
