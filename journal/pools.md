@@ -23,3 +23,23 @@ A disk is spread over all nodes. So one slow host slowed every disk, and an oper
 
 ## Measurements
 
+**Control work** was counted with `cargo run --release -p paddock-membership --example wave 1000 12 50 200000 NTH`: 12,000 drives and 200,000 disks in all, and a wave of 50 hosts. The machine was too busy for times.
+
+| Hosts and disks in the second pool | Slots in use | Stand-ins of a wave | kB logged to begin it |
+| --- | --- | --- | --- |
+| none | 261,574 | 39,231 | 430 |
+| 5% | 277,618 (+6%) | 41,662 | 439 |
+| 10% | 293,608 (+12%) | 44,107 | 448 |
+| 50% | 380,465 (+45%) | 57,180 | 502 |
+
+The goal was a tenth at most, and only a pool of the smallest size meets it. The default pool keeps its 2^18 slots however few drives it has, since fewer would move its data.
+
+**Stalls** were taken once, on one busy machine with the stores in memory. The default pool had six nodes, and the other three. One gateway served eight watched disks at 2,000 operations a second, and the other pool's disks at 200 MiB a second. Each failure lasted 11 s, and no request failed.
+
+| The other pool is | Longest stall of a watched disk |
+| --- | --- |
+| calm | 44 ms |
+| rolled | 24 ms |
+| killed | 71 ms |
+| frozen | 105 ms |
+| killed, and is the voting one | 7.1 s: from the end of the leases until it returns |

@@ -36,10 +36,15 @@ fn judge(name: &str, (took, path): (Duration, PathBuf), pool: &PoolFacts) -> Opt
         None if took > SLOW && pool.has_disks => "are idle, and so were not timed".to_owned(),
         _ => return None,
     };
+    let remedy = if pool.has_the_node {
+        format!("paddock node drain {name} --wait, and paddock node pool {name} POOL")
+    } else {
+        "set pool = \"POOL\" under [node] in its node.toml before it starts".to_owned()
+    };
     Some(format!(
         "warning: a read of {} takes {took:.1?}, and the drives of the pool {} {others}\n  \
          cause: {name} takes its share of that pool's disks, which may then be much slower\n  \
-         next:  to keep it apart, paddock node drain {name} --wait, and paddock node pool {name} POOL",
+         next:  to keep it apart, {remedy}",
         path.display(),
         pool.name,
     ))
