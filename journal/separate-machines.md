@@ -74,3 +74,5 @@ It cannot say which of the costs that grow with the cluster matter when nodes do
 
 A hundred hosts of 8 cores with ten nodes each, and fifty of 4 cores with one gateway each, are the fewest that leave a control thread about one core. Seven hosts first rehearse the steps, to learn what the tunnels carry.
 [Where the time goes](where-the-time-goes.md) has the answer.
+
+**After the first cures: does an event still tip a host over, and what is the next cost?** The first run lost every event to one or two hosts whose tunnels were full. So the second has 200 storage hosts of 4 cores with five nodes each, which halves the packets in each tunnel for the same cores.
