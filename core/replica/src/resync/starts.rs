@@ -59,6 +59,13 @@ impl Starts {
         self.last = now;
     }
 
+    /// In a cold start no guest is served until the log has each drive's boot. The dials of all catch-ups at once would
+    /// keep the voters from logging those.
+    pub(super) fn may_begin(&self, cx: &Context<impl BlockStore>) -> bool {
+        let is_cold = cx.view.are_most_catching_up() && cx.view.drives().len() >= MANY_DRIVES;
+        self.next_at() <= cx.now && (!is_cold || cx.is_boot_logged())
+    }
+
     pub(super) fn next_at(&self) -> Time {
         self.last + self.gap
     }

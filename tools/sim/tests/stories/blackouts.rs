@@ -176,6 +176,34 @@ fn slots_that_wait_for_a_verification_are_not_tried_more_often_for_being_many() 
 }
 
 #[test]
+fn in_a_large_cluster_s_cold_start_the_boots_are_logged_before_the_catch_ups_begin() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(10).zones(5).drives(&[7; 10]));
+    for nth in 0..20 {
+        cluster.create_disk_of(&format!("idle-{nth}"), 64 << 20);
+    }
+    let (nodes, killed_in) = (cluster.nodes(), cluster.state().epoch());
+    cluster.stop_all(&nodes, Ending::Kill);
+    for &node in &nodes {
+        cluster.launch(node);
+    }
+
+    let mut steps_before_any_boot = 0;
+    cluster.wait_until(|cluster| {
+        let is_logged = cluster.state().drives().any(|(_, drive)| drive.watermark.boot > killed_in);
+        if !is_logged {
+            let running = nodes.iter().filter(|&&it| cluster.is_open(cluster.drive(it)));
+            steps_before_any_boot = running.map(|&it| cluster.counters(it).resync_task_steps).sum();
+        }
+        is_logged
+    });
+
+    assert_eq!(steps_before_any_boot, 0);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    cluster.settle();
+}
+
+#[test]
 fn with_whole_copies_trusted_a_guest_goes_on_without_a_host_that_the_blackout_killed() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(20));
     cluster.intercept_all(Traffic::Vouches);

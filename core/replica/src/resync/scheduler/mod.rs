@@ -336,9 +336,8 @@ impl Scheduler {
     fn dequeue(&mut self, cx: &Context<impl BlockStore>) -> Option<Scope> {
         // Tasks that need a hung seat must not hold up those that have a prompt source. See `Self::can_begin`.
         let has_capacity = |priority: Priority| self.running.load(priority).prompt < cx.tuning.max_tasks;
-        let may_start = |queue: &Queue| {
-            has_capacity(queue.priority) && (!queue.is_bulk || self.starts.next_at() <= cx.now)
-        };
+        let may_start =
+            |queue: &Queue| has_capacity(queue.priority) && (!queue.is_bulk || self.starts.may_begin(cx));
         let (&queue, scopes) =
             self.queued.iter().find(|(queue, scopes)| !scopes.is_empty() && may_start(queue))?;
         // Anti-entropy continues from where it was. If it always took the lowest slot, each visit's low slots
