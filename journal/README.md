@@ -66,6 +66,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Lost changes](lost-changes.md) | When does a forced quorum end every attachment? |
 | [Encryption at rest](encryption-at-rest.md) | How are drives encrypted, with no operator at a cold start? |
 | [One durable write for a commit](one-write-for-a-commit.md) | How does a commit need only one durable write? |
+| [An old epoch for a whole cut](an-old-epoch-for-a-whole-cut.md) | Can a quorum that serves the last epoch for a whole cut give a wrong answer? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
 | [Data threads](data-threads.md) | How does a node use more than one core? |
@@ -104,6 +105,9 @@ The code, these entries and the reviews that they mention are the work of langua
 | [A shorter path for the usual request](short-path.md) | What did each attempt at a cheaper request gain? |
 | [Stand-ins for every absence](unplanned-stand-ins.md) | When does silence bring stand-ins? |
 | [Scattered blocks, and long free runs](scattered-blocks-and-free-runs.md) | How does a store keep long free runs, and put scattered data in order? |
+| [A drive's turn](a-drives-turn.md) | Where does a drive's thread spend a request's time, and why were earlier figures for writes at 48 drives too high? |
+| [The gateway's path](gateway-path.md) | Where does a request's time go in the gateway, and what did each shortening gain? |
+| [Revert checks](revert-checks.md) | How is a new link served without a whole heartbeat to every listener? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
@@ -137,6 +141,10 @@ The code, these entries and the reviews that they mention are the work of langua
 | [How does every disk's figure reach whoever asks?](disk-figures.md) | How does every disk's figure reach whoever asks? |
 | [Why does a list of all disks take seconds?](long-lists.md) | Why does a list of all disks take seconds? |
 | [What goes into a support bundle, and how does it get there?](support-bundle.md) | What goes into a support bundle? |
+| [Pools](pools.md) | How are fast and slow nodes kept apart, and what does a second pool cost? |
+| [Mirrors](mirrors.md) | How does a second site follow and take over, and why is the runners' routine not audited? |
+| [Moving in](moving-in.md) | How does a disk come over from Ceph or any other storage, with little downtime? |
+| [A disk's last day](a-disk-s-last-day.md) | Where is a disk's last day kept, so that its page can say why it was slow? |
 | **Checking** | |
 | [The checks of format 3](checks-of-format-3.md) | What did the audit, the outside check and fresh seeds show after its first fixes? |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |

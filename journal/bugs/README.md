@@ -7,7 +7,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 ## Open
 
 - [A gateway that never returns keeps the cluster degraded (open)](gone-writer-keeps-the-cluster-degraded.md)
-- [A VM that is saved while its gateway restarts cannot be loaded](vm-saved-over-a-restart-cannot-be-loaded.md)
 - [A gateway's restart stalls a migrating guest's disk for a pass over its memory](keeper-stalls-a-disk-for-a-pass.md)
 - [`disk recover` overlooks a snapshot's older data](recovery-overlooks-a-snapshot.md)
 - [Clones in the trash keep their origin from a snapshot](clones-in-the-trash-block-snapshots.md)
@@ -15,7 +14,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Clients are refused or fail with nothing lost (open)](needless-refusals-of-clients.md)
 - [A migration's old QEMU cannot quit after its gateway has restarted](old-source-cannot-quit.md)
 - [A deleted Kubernetes volume keeps its nightly snapshots for good (open)](deleted-volume-keeps-its-nights.md)
-- [A request that is repeated long afterwards can take effect twice (open)](forgotten-request-takes-effect-twice.md)
 - [A report that the network has held up can get a running node reported gone (open)](late-report-gets-a-node-reported-gone.md)
 - [A node that is killed cannot restart while one of its devices hangs](killed-node-waits-for-a-hung-device.md)
 - [A store does not start if two pages at its log's end cannot be read](unreadable-end-of-the-log-stops-a-store.md)
@@ -26,6 +24,27 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [Any token that had been used let a saved guest in](any-used-token-let-a-saved-guest-in.md)
+- [Three ways in which a backup store held less than it seemed to](backups-build-on-rot.md)
+- [A clone whose bound an earlier release had lost showed its origin's later data](clone-without-a-bound-shows-later-data.md)
+- [`drive encrypt` beside other commands and failures](conversion-beside-other-commands.md)
+- [A copy at an address that the cluster had left takes its original's place](copy-at-a-former-contact.md)
+- [A quorum that is forced beside a voter of 0.3.0 has two outcomes](force-beside-an-old-voter.md)
+- [A client that was hung up on waited for the voters](hang-up-waits-for-the-voters.md)
+- [`disk import` took damaged raw images, and said nothing](import-takes-a-damaged-image.md)
+- [After a forced quorum, a range that a disk had gained gave `EIO`](late-write-fails-a-gained-range.md)
+- [The window for the links slowed guests whose links were not full](link-window-slowed-guests-on-empty-links.md)
+- [A taken port kept a whole process down, and a deleted socket went unnoticed](optional-listener-kept-a-process-down.md)
+- [Proxmox woke a VM on a disk that had changed](proxmox-woke-a-vm-on-a-changed-disk.md)
+- [Under QEMU 7.2, a guest with wrong memory had a request started](qemu-7-2-outruns-the-gateway.md)
+- [Status did not name a block that failed for a floor or a bound](status-misses-a-block-below-its-floor.md)
+- [Two machines both wrote with one token](two-machines-wrote-with-one-token.md)
+- [Maintenance was approved beside a slow port](wave-relied-on-a-slow-port.md)
+- [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
+- [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
+- [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
+- [`disk recover` nearly stood still while its disk's client kept reconnecting (open in part)](recovery-starves-beside-reconnections.md)
+- [A VM that is saved while its gateway restarts cannot be loaded](vm-saved-over-a-restart-cannot-be-loaded.md)
 - [`node remove` ended the gateway of the node's own guests](removal-strands-a-node-s-guests.md)
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
@@ -39,7 +58,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Fifteen mutants survived](mutants-survive.md)
 - [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
 - [Beyond twelve nodes, status and maintenance could miss a broken link](probes-miss-a-link.md)
-- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
 - [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [Until the format has risen to 3, the losses whose cures need it remain](cures-wait-for-format-3.md)
@@ -66,7 +84,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
-- [`disk recover` nearly stood still while its disk's client kept reconnecting](recovery-starves-beside-reconnections.md)
 - [A disk's last writes left no trace if they were many, or its token was removed at once](last-writes-leave-no-trace.md)
 - [A clone showed its origin's writes from after the clone was made](clone-shows-writes-from-after-it-was-made.md)
 - [After three short stalls, status could miss a disk's lost block](stalls-crowd-out-the-floors-for-status.md)
@@ -108,62 +125,52 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
+- [A request that is repeated long afterwards can take effect twice](forgotten-request-takes-effect-twice.md)
+- [A store that was truncated under its node stayed failed](truncated-store-stayed-failed.md)
+- [A read in pieces panicked if its client closed meanwhile](read-in-pieces-outlives-its-client.md)
+- [A mirror's point lacked a disk of its group](mirror-point-lacks-a-disk.md)
+- [An unreadable object stopped a disk's backups, and a new disk cost a group its last whole moment](backups-stop-or-lose-a-moment.md)
 - [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
-- [Any token that had been used let a saved guest in](any-used-token-let-a-saved-guest-in.md)
-- [Three ways in which a backup store held less than it seemed to](backups-build-on-rot.md)
-- [`drive encrypt` beside other commands and failures](conversion-beside-other-commands.md)
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)
 - [A key that came before format 4 closed the way back](key-before-format-4.md)
 - [The leader asked to be woken in the past, beside a rehearsal](leader-is-due-in-the-past-beside-a-rehearsal.md)
 - [A misled voter outlasted its fork](misled-voter-outlasts-its-fork.md)
-- [Proxmox woke a VM on a disk that had changed](proxmox-woke-a-vm-on-a-changed-disk.md)
 - [QEMU sleeps for a second after a refused reconnection](qemu-sleeps-after-a-refused-reconnection.md)
 - [A read waited for ever for a floor that the state refuses](read-awaits-a-refused-floor.md)
 - [A reinstalled host was told to erase its drives](reinstalled-host-was-told-to-erase.md)
 - [A replica panicked when its refusal carried an entry with an added field](stale-refusal-could-not-carry-an-added-field.md)
 - [A stand-in let an orphan write through a fill](stand-in-lets-an-orphan-write-through-a-fill.md)
 - [A successor dialled the drives for one thread only, and did not name absent voters](successor-dials-for-one-thread.md)
-- [Two machines both wrote with one token](two-machines-wrote-with-one-token.md)
 - [Two stories passed by their timing](two-stories-passed-by-their-timing.md)
 - [Format 3 could have two writers on record](two-writers-after-a-shortened-key.md)
-- [A quorum that is forced beside a voter of 0.3.0 has two outcomes](force-beside-an-old-voter.md)
 - [Four mutants survived format 4, signed watermarks and the links' window](mutants-survive-three-changes.md)
 - [Three mutants survived the new rules of ownership](ownership-mutants-survive.md)
 - [`paddock top` failed during an upgrade](top-failed-during-an-upgrade.md)
 - [A shard without a runner, and a chain that had missed a change, went unnoticed](backups-fail-in-silence.md)
 - [A cancelled standby takes the disk in the next migration](cancelled-standby-returns.md)
-- [A copy at an address that the cluster had left takes its original's place](copy-at-a-former-contact.md)
 - [`backup forget` deleted the backups of a disk that had another name by then](forget-deletes-a-renamed-disk-s-backups.md)
 - [A process took another's socket when that one restarted](gateway-took-another-s-socket.md)
 - [A group was restored without some of its disks, or from an old moment](group-is-restored-in-part.md)
-- [The window for the links slowed guests whose links were not full](link-window-slowed-guests-on-empty-links.md)
 - [A running guest that had lost its disk was reported as ended](running-loser-is-reported-as-ended.md)
 - [Two VMs with one token on one host both wrote](two-vms-with-one-token.md)
 - [The simulator would not have noticed a revoked caller's creation](check-of-callers-misses-a-creation.md)
-- [A clone whose bound an earlier release had lost showed its origin's later data](clone-without-a-bound-shows-later-data.md)
 - [The configuration took values that make no sense](configuration-took-senseless-values.md)
 - [A flattening brought back a floor that an accepted loss had ended](flattening-brings-back-an-ended-floor.md)
 - [A flattening turned a lost block into zeroes](flattening-turns-a-lost-block-into-zeroes.md)
-- [`disk import` took damaged raw images, and said nothing](import-takes-a-damaged-image.md)
 - [After a forced quorum, a late write in a base failed a block that its clone had itself](late-stamp-fails-a-clone-s-own-block.md)
-- [After a forced quorum, a range that a disk had gained gave `EIO`](late-write-fails-a-gained-range.md)
-- [A taken port kept a whole process down, and a deleted socket went unnoticed](optional-listener-kept-a-process-down.md)
-- [Under QEMU 7.2, a guest with wrong memory had a request started](qemu-7-2-outruns-the-gateway.md)
 - [Queued replies were hashed again at every write](queued-replies-were-hashed-at-every-write.md)
 - [A write got ENOSPC although its returning home drive had space](reservation-did-not-wait-for-a-first-pass.md)
 - [A restored disk lost its project, and was open to every gateway](restored-disk-is-open.md)
 - [The format rises past an old gateway that is cut off](rise-passes-a-gateway-that-is-cut-off.md)
-- [Status did not name a block that failed for a floor or a bound](status-misses-a-block-below-its-floor.md)
 - [An NBD connection over TLS 1.2 ended after 16 million records](tls-1-2-connection-ended.md)
 - [`top` omitted the heaviest disk, and status called waiting disks served](top-and-status-miss-what-guests-feel.md)
 - [UEFI could not load a boot file of over 32 MiB over vhost-user-blk](uefi-could-not-load-a-large-file.md)
 - [`disk unmap` waited for another project's device](unmap-waits-for-another-device.md)
 - [A log that nobody read stopped guests](unread-log-stopped-guests.md)
-- [Maintenance was approved beside a slow port](wave-relied-on-a-slow-port.md)
 - [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
 - [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
 - [Four commands said something untrue](four-commands-say-something-untrue.md)
-- [`disk recover` nearly stood still while its disk's client kept reconnecting](recovery-starves-beside-reconnections.md)
 - [A request for a heartbeat kept its place in a drive's lane for good](heartbeat-request-keeps-its-lane.md)
 - [A slot kept two copies while its third drive was full](full-drive-leaves-two-copies.md)
 - [`roll` and `wait` went on beside a gateway that was cut off from a zone](roll-relies-on-a-cut-off-gateway.md)
@@ -221,7 +228,6 @@ These files still tell of an open case, whose test now passes.
 - [A panic in a command would have stopped every node for good](panic-in-a-command-stops-every-node.md)
 - [A partition of a mapped disk passed for a drive](partition-of-a-mapped-disk-passes-for-a-drive.md)
 - [Pings kept a replica's window shut for ever](pings-keep-a-window-shut.md)
-- [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [A project's disk was open to every gateway](project-s-disk-is-open-to-every-gateway.md)
 - [Resets of its controller stopped a mapped disk with one stalled slot](nvme-resets-stop-a-disk.md)
 - [A token's vhost-user-blk socket could not be reached if its disk had a long name](token-s-socket-is-out-of-reach.md)
@@ -255,7 +261,6 @@ These files still tell of an open case, whose test now passes.
 - [The revocation that `credential replace` prints is refused for an issued credential that was never used](printed-revocation-is-refused.md)
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [Import and export reported success for the wrong bytes](copies-succeed-with-the-wrong-bytes.md)
-- [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss --node` gave up a last good copy in a slot that it did not cover](accept-loss-forces-a-removal.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
@@ -306,7 +311,6 @@ These files still tell of an open case, whose test now passes.
 - [An import or export ignored a signal that came during its last request](copy-ignores-a-late-interruption.md)
 - [A copy of a voter's drive voted beside the original](copy-of-a-voter-votes-beside-it.md)
 - [A corrupt event log could lose its claim, so that three voters needed an operator](corrupt-log-loses-its-claim.md)
-- [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
 - [A migration's destination that was cut off for longer than its hold was barred, and rightly so](cut-off-destination-is-barred.md)
 - [A host that had just returned was barred from its own disks](returning-host-bars-itself.md)
 - [Damage in one block made a resync destroy both good copies of another](damage-in-one-block-destroys-another.md)
@@ -531,7 +535,6 @@ These files still tell of an open case, whose test now passes.
 - [A connection that was to be hung up on waited for a stalled slot, and held up every other](superseded-connection-waits-for-a-stalled-slot.md)
 - [A voter that was behind kept slow voters from ever electing a leader](survey-ends-every-election.md)
 - [A suspended reader hung all of its VM's I/O](suspended-reader-hangs-the-vm.md)
-- [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A token whose making a forced quorum had given up could not be withdrawn](token-outlives-a-forced-quorum.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)

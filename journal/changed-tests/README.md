@@ -131,3 +131,12 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [The month's false alarm raised no alarm](month-s-false-alarm.md)
 - [Changed tests: four mutants of levellings that survived](mutants-of-levellings.md)
 - [Three mutants that survived](three-mutants-that-survived.md)
+- [Tests that were changed when a guest with wrong memory was kept from running](a-refused-guest-is-held.md)
+- [Full stand-ins](full-stand-ins.md)
+- [Tests that changed when carriers began to take small requests](gateway-path.md)
+- [A node that is being removed](node-that-is-being-removed.md)
+- [Tests that were changed when Proxmox's VMs got tokens](proxmox-tokens.md)
+- [Five stories that counted on a hastened heartbeat](revert-checks.md)
+- [A review of the tests that changed after 6ed6efde, and that no entry lists](review-after-6ed6efde.md)
+- [A succession within one session](succession-in-one-session.md)
+- [Two tests that failed now and then, by faults of their own](two-races.md)

@@ -8,3 +8,10 @@ The gateway now [withholds an answer](../bugs/vhost-migration-loses-reads.md#kee
 The fuzz target `membership` now lets `LateWatermarks` mark only a disk that the attacker has, or has lost by force. That is stricter.
 
 `a_guest_that_may_have_wrong_memory_is_denied_its_idle_disk_too_until_it_is_reset` failed under the first hold, and the product was mended. It now awaits the idle disk's refusal before the gateway's stop, which is stricter.
+
+## Review
+
+By an independent reader, who ran nothing. **`assert_stays_refused` is weaker under QEMU 8.2 and later.** It waits until the log has a refusal, but the first process has logged that already, and the next appends to the same file.
+So it counts the reads before QEMU has reconnected, and would pass if the next process served the guest. Counting the refusals after the stop, and awaiting one more, restores it. The tests that write over NBD await their answer, and so do check the next process.
+
+The other changes are as strict. The fuzzer's rule now trusts the state's own `ousted_hosts`, and `a_gateway_can_have_a_disk_marked_by_naming_it_only_if_that_was_taken_from_it` checks that field.

@@ -5,3 +5,7 @@ No fault test changed. [The entry](../gateway-path.md) has the figures.
 | Was | Is |
 | --- | --- |
 | `neither_short_bursts_nor_one_disk_s_small_requests_get_further_threads` | `neither_short_bursts_nor_lone_requests_get_further_threads`. The rule itself has changed: a deep queue of small requests now gets carriers, and one large request at a time gets none. |
+
+## Review
+
+By an independent reader, who ran nothing. It is as strict for the new rule. The bursts now run with one request, which changes nothing, since a thread with four active workers never gets carriers. One mutant has changed too, as [the list of further changes](review-after-6ed6efde.md) says.

@@ -9,3 +9,8 @@ The first are subtests of `integrations/proxmox/tests/vms.t`. [The bug's entry](
 | Every subtest that reads a volume, or starts a VM | The helpers activate a volume before they take its path, and deactivate it after a start that fails, as Proxmox does. |
 
 `a_storage_daemon_that_serves_no_guest_opens_a_plain_name` was an expected failure for `qm enroll-efi-keys`. That command now gets a token, so the test is `a_storage_daemon_that_serves_no_guest_opens_a_disk_only_with_a_token`.
+
+## Review
+
+By an independent reader, who ran nothing. They are as strict where data is at stake. A refused start must now say only that QEMU has ended, but the same start must succeed after `disk admit`, so no other cause passes.
+Two checks have gone with the code that they tested: the plugin's own refusal, and the command that it named. The storage daemon's test checks no reason for its refusal either, and has the same kind of control.

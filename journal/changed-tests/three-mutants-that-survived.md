@@ -11,3 +11,7 @@ Each rule still holds, but its story no longer told the mutant from the product.
 The former story of the lease stays. Other phases of its heartbeats killed the mutant in at most 2 timings of 48, which the next change of timing would undo.
 
 With 20 of those slow reads at once, the product itself causes 757 requests at 20 ms, where reads in turn cause 52. No story bounds that case.
+
+## Review
+
+By an independent reader, who ran nothing. Each change only adds a case, under the same limits. The lease's new story has no assertion of its own, and relies on the simulator's check that a node which is reported gone has no lease.

@@ -14,3 +14,11 @@ So the count depended on the machine, which the test's counts must not: status n
 
 The month now keeps the nodes down for up to a minute more, and counts the unnamed disks that stay stalled. A disk without a quorum still counts.
 A stall that ends by itself no longer fails the test. It is reported as a count of its own, and in the event's longest stall, which has its goal.
+
+## Review
+
+By an independent reader, who ran nothing. The first test is as strict, since it waits for more before it asserts the same.
+
+**The month's test is weaker.** A disk that stalls for up to a minute, and that status does not name, used to fail it and now passes.
+The benchmark still fails such a stall by its goal of one second, but the test ignores all times. A shorter `BACKLOG_TIMEOUT` would narrow the gap, and make the test depend on the machine again.
+Why the 148 disks waited is still not known.
