@@ -49,7 +49,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One hypervisor could hang the gateway of all its host's guests](hypervisor-hangs-its-gateway.md)
 - [Cinder left a host its token when it had two attachments](cinder-leaves-a-shared-token.md)
-- [The Proxmox plugin let a second guest start on a disk in use](proxmox-starts-a-second-guest.md)
 - [`accept-loss` cut guests off although nothing was lost](accept-loss-cuts-off-with-nothing-lost.md)
 - [A corrupt log needed `force-quorum` if the blackout came just after an event](corrupt-log-just-after-an-event.md)
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
@@ -125,6 +124,7 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [The Proxmox plugin let a second guest start on a disk in use](proxmox-starts-a-second-guest.md)
 - [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [A request that is repeated long afterwards can take effect twice](forgotten-request-takes-effect-twice.md)
 - [A store that was truncated under its node stayed failed](truncated-store-stayed-failed.md)
