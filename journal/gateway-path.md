@@ -87,16 +87,25 @@ A trace of system calls showed where 1,750 µs went: 190 until the drives had th
 250 for the checksum and the copy of the whole MiB, and 60 to wake the guest.
 
 - **Each piece now goes to a virtqueue as it arrives,** which leaves a quarter or less of those 250 µs. Sockets still get whole answers.
-- **Six pieces, two for each replica, were not kept** ("Cut a long read into as many pieces for each replica"). Without carriers they took 1,171 µs against 1,224, and with them 1,083, 992 and 1,143 against 1,185, 1,103 and 1,253.
+- **Six pieces, two for each replica, were not kept** ("Cut a long read into as many pieces for each replica", affaec46). Without carriers they took 1,171 µs against 1,224, and with them 1,083, 992 and 1,143 against 1,185, 1,103 and 1,253.
   Three pieces took 1,280, and twelve 1,266. But once drives sent each large answer at once, pieces of 128 and 64 KiB gained nothing (0.98 and 1.03), and cost streams 7 to 17%.
 - **A lone request keeps no carriers.** It had them only after a stream. They cost a tenth more CPU or more, and were slower on a busy machine (1,343 against 1,224 µs) but faster on the idle one.
 - Polling saved 8% for a sixth more CPU, and was not kept.
 
 ## The wave
 
-In three runs each of `paddock-bench wave --quick --scenarios kill --gateways 1 --rate 5000`, on eight cores of a crowded machine, the longest stall was 17.6, 12.1 and 10.5 ms after, and 11.4, 10.5 and 9.8 before.
-The calm runs had 9.8, 11.8 and 10.5, against 9.2, 10.5 and 9.8. **The newer build was a little worse in every pair,** and always ran first. We did not find out why.
-At 20,000 a second both were overloaded, and one run each stalled for 10.5 and 6.2 s.
+`paddock-bench wave --quick --scenarios kill --gateways 1 --rate N` ran three times in turn on an idle machine of 32 cores, just before and just after these changes.
+
+| The longest stall, ms | Before | After |
+| --- | --- | --- |
+| 6,000 a second: the kill | 12.7, 8.2, 10.8 | 6.7, 9.8, 8.6 |
+| the calm run | 21.8, 8.9, 10.4 | 7.6, 7.2, 8.0 |
+| 20,000 a second: the kill | 24.5, 17.5, 24.0 | **23.3, 31.0, 38.5** |
+| the calm run | 31.7, 23.7, 38.9 | 21.0, 23.7, 28.2 |
+
+At the higher rate the kill was worse and the calm run better, by as much as calm runs differ. Three runs do not rule out a cost there.
+On eight cores of a crowded machine, at 5,000 a second, the newer build ran first and had 17.6, 12.1 and 10.5 ms against 11.4, 10.5 and 9.8. In the other order the machine had grown busier, and it had 55, 147 and 157 against 62, 156 and 75.
+At 20,000 both were overloaded there, and one run each stalled: the newer for 10.5 s, and the older for 6.2.
 
 ## What stands in the way
 
