@@ -453,7 +453,14 @@ fn a_read_writes_nothing_back_to_a_replica_that_lacks_a_sealed_block() {
 
 #[test]
 fn a_coalesce_and_a_flattening_keep_an_object_that_one_replica_has_never_heard_of() {
-    let mut cluster = Sim::new().tune(|tunings| tunings.replica.max_objects_per_page = 1).start();
+    // If all three objects fit one page, a single replica's list lacks one, whichever answers first.
+    for objects_per_page in [1, 3] {
+        keep_objects_that_are_listed_in_pages_of(objects_per_page);
+    }
+}
+
+fn keep_objects_that_are_listed_in_pages_of(objects: usize) {
+    let mut cluster = Sim::new().tune(|tunings| tunings.replica.max_objects_per_page = objects).start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     take_snapshot(&mut cluster, block, "first");

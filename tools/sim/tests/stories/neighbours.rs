@@ -133,6 +133,23 @@ fn a_light_guest_waits_briefly_beside_two_streams_which_fill_a_link_of_any_speed
     }
 }
 
+/// The simulator's clients take a read whole or in pieces by turns, and it checks each block that they get.
+#[test]
+fn a_read_that_is_cut_to_fit_a_slow_link_has_its_blocks_in_order_whether_it_comes_whole_or_in_pieces() {
+    for earlier_reads in 0..2 {
+        let mut scene = Scene::new(Sim::new(), 1, false);
+        let Scene { cluster, light: (light, block), streams } = &mut scene;
+        cluster.close(streams[0].guest);
+        for _ in 0..earlier_reads {
+            cluster.read(*light, *block);
+        }
+        streams[0].guest = cluster.open(cluster.gateway(1), streams[0].first);
+        cluster.limit_link_of(cluster.gateway(1), 50 * MEGABIT);
+
+        assert!(scene.run_for(Duration::from_secs(5)).moved[0] >= 8);
+    }
+}
+
 #[test]
 fn a_lone_stream_fills_its_link() {
     for megabits in [1000, 50, 10] {

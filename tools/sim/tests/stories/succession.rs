@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_membership::{Command, CopyId, Key};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, SavedGuest, Sim, Traffic};
 
-use crate::migrating::open_at_destination;
+use crate::migrating::{cancel, open_at_destination};
 use crate::ownership::monday_over_tcp;
 use crate::{MOMENT, monday};
 
@@ -182,6 +182,24 @@ fn a_write_that_was_given_up_does_not_land_after_a_destination_s_read_between_th
     deliver_late(&mut cluster, source, block);
 
     assert_eq!(cluster.read(destination, block), "monday");
+}
+
+/// The successor then sees no drain. Only the writer's record says that a destination may have read.
+#[test]
+fn nor_does_that_write_land_if_the_migration_was_cancelled_before_the_successor_came() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let [saved] = pass_on(&mut cluster, [source]);
+    assert_eq!(cluster.read(destination, block), "monday");
+    cancel(&mut cluster, block);
+    let [source] = take_over(&mut cluster, block, [saved]);
+    cluster.run_for(MOMENT);
+
+    cluster.hang_up_on_gateway(source);
+    deliver_late(&mut cluster, source, block);
+
+    let guest = cluster.reconnect(source, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
