@@ -142,7 +142,7 @@ The pause is now 3 to 6 ms of draining, 7 ms of transfer and 11 to 15 ms in the 
 That is an estimated 5 ms here. What stands in the way is that the steps do not overlap: one thread decodes all connections, at 40 µs each, and then rebuilds their front ends. Both grow with the connections, and neither with the cluster.
 Sending each worker's connections as a message of its own would overlap them. That was not tried, and the second design was not timed on an idle machine.
 
-A gateway among 1,000 hosts needs about 1,900 links. The successor gives those four seconds, and [then lets guests wait](../docs/known-issues/hangs/successor-has-not-dialled.md) for the rest.
+A gateway among 1,000 hosts needs about 1,900 links. The successor gave those four seconds, and would then have let guests wait for the rest. It now waits for up to 30 s, for as long as links keep coming up.
 
 ## A disk that grows
 

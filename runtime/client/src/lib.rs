@@ -55,4 +55,4 @@ pub use paddock_membership::{
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;
-pub use succession::{Hindrance, Inheritance, Pause, SavedPool};
+pub use succession::{DIAL_TIMEOUT, Hindrance, Inheritance, Pause, SavedPool};

@@ -13,14 +13,16 @@ use paddock_succession::saved;
 use crate::clients::{InheritedClient, Saved, Step};
 use crate::threads::Threads;
 use crate::worker::Command;
-use crate::{Guest, Lookup, PendingClient, Subject, WorkerPool};
+use crate::{Guest, Lookup, PendingClient, Subject, Time, WorkerPool};
 
-/// How long the voters, the opens and the earlier requests may take. Guests are served meanwhile.
+/// How long the voters may take. Guests are served meanwhile.
+const VOTERS_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same for the opens and the earlier requests.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long every guest may be kept waiting, for the requests in flight and the events that are on their way.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a successor waits for its links. One drive that hangs costs all of this, but guests are served meanwhile.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a successor waits for links that keep coming up. In a large cluster it needs thousands, and so may many others.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The pool's connections stand still until this is dropped.
 pub struct Pause<'a>(&'a WorkerPool);
@@ -54,7 +56,7 @@ impl WorkerPool {
     pub fn check_voters(&self) -> Result<(), Hindrance> {
         let (began, mut barrier) = (Instant::now(), self.read_barrier());
         while !barrier.has_passed(began) {
-            if began.elapsed() >= PREPARATION_TIMEOUT {
+            if began.elapsed() >= VOTERS_TIMEOUT {
                 return Err(Hindrance::NoQuorum);
             }
             thread::sleep(Duration::from_millis(1));
@@ -102,7 +104,14 @@ impl WorkerPool {
             by_worker.entry(self.worker_for(&export)).or_default().push(export);
         }
         for exports in by_worker.into_values() {
-            self.post(exports[0].clone(), |_| Command::Succession(Step::Dial(exports, done.clone())));
+            self.post(exports[0].clone(), |_| {
+                Command::Succession(Step::Dial {
+                    exports,
+                    undialled: usize::MAX,
+                    until: Time::NEVER,
+                    done: done.clone(),
+                })
+            });
         }
         drop(done);
         _ = collect(&answers, DIAL_TIMEOUT);

@@ -171,8 +171,9 @@ impl Gateway {
         self.io.heartbeats.ask(&mut self.cx, &self.undialled, Class::Background);
     }
 
-    pub fn has_dialled(&self) -> bool {
-        self.undialled.is_empty()
+    /// How many of those drives have yet to answer.
+    pub fn undialled(&self) -> usize {
+        self.undialled.len()
     }
 
     /// Like [`open`](Self::open), for all of an export's inherited connections. Call it before anything else is said of

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::time::Duration;
 
 use mio::Token;
 use paddock_gateway::{Arrival, Gateway, Legacy, Standing};
@@ -10,6 +11,10 @@ use paddock_succession::saved;
 
 use super::{Clients, Stage, key_of};
 use crate::{Disconnect, Export, Guest, PendingClient, Time};
+
+/// A successor waits for its links until none has come up for this long. One drive that hangs costs all of it, but guests are
+/// served meanwhile.
+const DIAL_PATIENCE: Duration = Duration::from_secs(4);
 
 /// What the pool asks of a worker, in this order. Each step is done when its sender gets an answer or is dropped.
 pub(crate) enum Step {
@@ -21,7 +26,7 @@ pub(crate) enum Step {
     /// The succession is called off.
     GoOn,
     /// In the successor, before all those: opens the links for these exports.
-    Dial(Vec<String>, Sender<()>),
+    Dial { exports: Vec<String>, undialled: usize, until: Time, done: Sender<()> },
     /// In the successor, before it gets any client.
     Continue(Arc<Legacy>),
 }
@@ -50,13 +55,13 @@ impl Clients {
         for key in Vec::from_iter(self.clients.iter().map(|(key, _)| key)) {
             match step {
                 Step::Prepare { .. } | Step::Drain(_) => core.hurry(now, self.clients[key].usage.id),
-                Step::Dial(..) | Step::Continue(_) => {}
+                Step::Dial { .. } | Step::Continue(_) => {}
                 Step::GoOn => self.schedule_receive(key),
             }
         }
         match &step {
             Step::Prepare { .. } => core.prepare_to_save(now),
-            Step::Dial(exports, _) => core.dial_replicas(now, exports),
+            Step::Dial { exports, .. } => core.dial_replicas(now, exports),
             Step::Continue(legacy) => core.continue_numbers(legacy),
             Step::Drain(_) => {
                 self.resources.is_draining = true;
@@ -73,10 +78,10 @@ impl Clients {
     /// Call this at the end of each turn.
     pub(crate) fn advance_step(&mut self, now: Time, core: &mut Gateway) {
         self.is_step_due = false;
-        let is_done = match &self.step {
+        let is_done = match &mut self.step {
             None => return,
             Some(Step::Prepare { since, until, stalled }) => {
-                let waiting = self.resources.requests().find(|(_, started)| started <= since);
+                let waiting = self.resources.requests().find(|(_, started)| *started <= *since);
                 if let Some((client, _)) = waiting.filter(|_| now >= *until) {
                     _ = stalled.send(self.disks.by_key[self.clients[key_of(client)].usage.disk].name.clone());
                 }
@@ -88,14 +93,23 @@ impl Clients {
                 self.is_at_rest() && self.try_to_save(now, core, &answers)
             }
             Some(Step::GoOn | Step::Continue(_)) => true,
-            Some(Step::Dial(_, done)) => core.has_dialled() && done.send(()).is_ok(),
+            Some(Step::Dial { undialled, until, done, .. }) => {
+                if core.undialled() < *undialled {
+                    (*undialled, *until) = (core.undialled(), now + DIAL_PATIENCE);
+                }
+                let is_over = *undialled == 0 || *until <= now;
+                if is_over {
+                    _ = done.send(());
+                }
+                is_over
+            }
         };
         self.step.take_if(|_| is_done);
     }
 
     pub(crate) fn step_deadline(&self) -> Time {
         match self.step {
-            Some(Step::Prepare { until, .. }) => until,
+            Some(Step::Prepare { until, .. } | Step::Dial { until, .. }) => until,
             Some(Step::Drain(_)) if self.is_step_due => Time::ZERO,
             _ => Time::NEVER,
         }

@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use paddock_client::{Environment, Hindrance, Lookup, SavedPool, Subject, WorkerPool};
+use paddock_client::{DIAL_TIMEOUT, Environment, Hindrance, Lookup, SavedPool, Subject, WorkerPool};
 use paddock_membership::Session;
 use paddock_process::ControlRequest;
 use paddock_succession::{Channel, Descriptor, saved};
@@ -101,7 +101,10 @@ impl Gateways {
         if name != self.handle.name() {
             return Err(Failure::Successor(format!("has the credential of another gateway, {name}")));
         }
-        successor.channel.receive::<()>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
+        successor
+            .channel
+            .receive::<()>(Some(DIAL_TIMEOUT + TRANSFER_TIMEOUT))
+            .map_err(|it| successor.failure(&it))?;
 
         let suspensions = Vec::from_iter(front_ends.iter().filter_map(|it| it.suspend()));
         let servers =
