@@ -40,7 +40,7 @@ OPTIONS = [
         "paddock_gateway",
         help="The gateway on this host, through which images are copied. By default it has the host's name.",
     ),
-    cfg.StrOpt("paddock_pool", default=DEFAULT_POOL, help="The pool of the cluster that stores this back end's volumes."),
+    cfg.StrOpt("paddock_pool", default=DEFAULT_POOL, help="The pool that stores this back end's volumes."),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 

@@ -236,6 +236,8 @@ impl<R: Read> Reader<R> {
             return Err(DiffError::Foreign);
         }
         let checksum = read_record(&mut file, &mut body, 0)?;
+        // A header from before pools ends before its last field, which then reads as `None`. Any other ignores this byte.
+        body.push(0);
         let (header, trailer): (_, &[u8]) = match (&magic, postcard::from_bytes(&body)) {
             (DIFF_MAGIC, Ok(Record::Diff(diff))) => (Header::Diff(diff), &[]),
             (FULL_MAGIC, Ok(Record::Full(full))) => (Header::Full(full), FULL_MAGIC),
