@@ -29,3 +29,6 @@ The events' words are made from the causes, whose text `paddock epochs` keeps. A
 
 The overview's charts had a point each second, and percentiles. They now have one every ten seconds, with the mean and the longest request; the 99th percentile and the rate of copying are figures beside them.
 A step in which no collector ran looks idle. Neither the memory nor the time of a question was measured at full size.
+
+A tester then hung two of three nodes for three seconds, which is less than a lease, and so logs nothing. The page blamed the nodes' joining, two minutes earlier in the same step.
+It now names only failures, and otherwise says that such a hang leaves no event. So it cannot explain that stall, unless stand-ins began and the operator sees them in the list.

@@ -13,7 +13,7 @@ The month counted each disk that had waited a second at any time since the event
 So the count depended on the machine, which the test's counts must not: status names the disks that lack a quorum now, and not those that were slow.
 
 The month now keeps the nodes down for up to a minute more, and counts the unnamed disks that stay stalled. A disk without a quorum still counts.
-A stall that ends by itself no longer fails the test. It is reported as a count of its own, and in the event's longest stall, which has its goal.
+A stall that ends by itself no longer fails the test. It is a count of its own, which must be none from 600 nodes on, and in the event's longest stall, which has its goal.
 
 ## Review
 

@@ -87,7 +87,7 @@ pub(super) fn describe(disk: &BusyDisk) -> Option<String> {
         )
     };
     Some(format!(
-        "At {}:\nreads        {}\nwrites       {}\nerrors       {}\nat limits    {}% of the time; {} ms in all\nstall        {} at about {}, the longest of the last hour",
+        "At {}:\nreads        {}\nwrites       {}\nerrors       {}\nat limits    {}% of the time; {} ms in all\nstall        {} within a minute of {}, the longest of the last hour",
         disk.host,
         flow(disk.reads_per_second, disk.read_bytes_per_second, it.read_latency_us, it.reads, it.read_bytes),
         flow(

@@ -64,14 +64,13 @@ function findings({ steps, step_seconds, events, disk }) {
   }
   const finding = ({ times, longest, limited }) => {
     const isNear = (event) => event.times?.[1] >= times[0] - NOTICE_SECONDS && event.times[0] <= times[1] + NOTICE_SECONDS;
-    const all = events.filter((event) => isNear(event) && mayConcern(disk, event)).reverse();
-    const failures = all.filter(({ tone }) => tone === "warning" || tone === "stalled");
-    const near = (failures.length ? failures : all).map(({ text }) => text);
+    const isFailure = ({ tone }) => tone === "warning" || tone === "stalled";
+    const near = events.filter((it) => isFailure(it) && isNear(it) && mayConcern(disk, it)).map(({ text }) => text).reverse();
     const causes = [
       ...(limited >= LIMITED_SHARE ? [`Its own limits held it back for up to ${number(100 * limited)}% of the time.`] : []),
-      ...(near.length ? [`At that time, ${near.slice(0, 4).join("; ")}.`] : []),
+      ...(near.length ? [`Within that time, ${near.slice(0, 4).join("; ")}.`] : []),
     ];
-    const otherwise = "No limit or event explains it. Look at its own load, its host's other disks, and the network.";
+    const otherwise = "No limit or failure is on record for it. A host that hangs for a few seconds leaves no event, and nor does a slow network or a busy neighbour.";
     const words = `A request waited ${latency(longest)}. ${causes.join(" ")}`;
     return element("li", longest >= 1 ? "stalled" : "warning", element("code", "", period(times)), element("span", "", words), quiet(causes.length ? "" : otherwise));
   };

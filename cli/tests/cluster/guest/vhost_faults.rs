@@ -770,15 +770,18 @@ fn assert_is_refused(rig: &Rig, destination: &mut Vm, is_held: bool) {
 /// Follows a `cont` that is yet to be answered. The guest may count this many reads.
 #[track_caller]
 fn assert_stays_refused(rig: &Rig, destination: &mut Vm, is_held: bool, reads: u32) {
-    let is_refused = || has_logged(rig, "g2", "not served until it is reset");
+    let refusals =
+        || fs::read_to_string(rig.process("g2").log).unwrap().matches("not served until it is reset").count();
+    let mut earlier = 0;
     if is_held {
         // QEMU runs the guest after all once its socket closes.
         until("the guest is kept from running", || has_logged(rig, "g2", HELD));
         rig.stop(&["g2"]).unwrap();
+        earlier = refusals();
         rig.start(&["g2"]).unwrap();
     }
     destination.reader.monitor.answer_to("cont");
-    until("the guest is refused or served", || is_refused() || destination.reader.reads() > reads);
+    until("the guest is refused or served", || refusals() > earlier || destination.reader.reads() > reads);
     rig.run("disk info vm");
     assert!(destination.reader.reads() <= reads, "the guest is served with wrong memory");
 }

@@ -260,7 +260,9 @@ impl<'a> EventRunner<'a> {
         self.note_stall_so_far("longest stall while they were down");
         let mut unnamed = self.latencies.stalled_disks.clone();
         unnamed.retain(|&disk| !named.contains(&disk_name(disk)));
-        self.results.count("disks that waited a second, and were not named", unnamed.len(), None);
+        // The small month shares its machine with other tests.
+        let goal = (plan.nodes >= 600).then_some(0);
+        self.results.count("disks that waited a second, and were not named", unnamed.len(), goal);
         let unserved = self.never_served(unnamed)?;
         self.results.count("stalled disks that status did not name", unserved.len(), Some(0));
         // The goal is for 600 nodes. With fewer, each holds a larger share of the slots.
