@@ -44,6 +44,8 @@ pub(crate) struct Leveller {
     /// How many reports the plain absences needed at the last poll, and when some last came.
     progress: (usize, Time),
     due: Time,
+    /// No event says that a stand-in's drive has become crowded. The review that looks for that delays no other.
+    next_look: Time,
 }
 
 /// Changes with each usual cause of many levellings.
@@ -85,6 +87,7 @@ impl Leveller {
             cold_start: None,
             progress,
             due: Time::NEVER,
+            next_look: Time::NEVER,
         }
     }
 
@@ -104,10 +107,15 @@ impl Leveller {
             return Vec::new();
         }
         if self.cold_start.is_some_and(|at| now < at + self.tuning.tick * COLD_START_TICKS) {
-            self.due = now + self.tuning.tick;
+            (self.due, self.next_look) = (now + self.tuning.tick, Time::NEVER);
             return Vec::new();
         }
-        (self.reviewed_at, self.due, self.absences) = (now, Time::NEVER, (Absences::of(state), true));
+        if self.due <= now {
+            self.reviewed_at = now;
+        }
+        self.next_look =
+            if state.stand_in_count() > 0 { now + self.tuning.tick * PATIENCE_TICKS } else { Time::NEVER };
+        (self.due, self.absences) = (Time::NEVER, (Absences::of(state), true));
         let earlier = mem::take(&mut self.tries);
         let tries_of = |slot| {
             let after_rejoin = last_rejoin_in(state, slot);
@@ -124,7 +132,7 @@ impl Leveller {
         let gap = if self.proposed_in.is_some() { self.tuning.tick } else { self.tuning.batch_interval };
         let resting = u32::try_from(self.tries.len()).ok().filter(|_| self.absences.1).unwrap_or(0);
         let rest = (REST_PER_LEVELLING * resting).min(self.tuning.tick * MAX_REST_TICKS);
-        self.due.max(self.reviewed_at + gap.max(rest))
+        self.due.max(self.reviewed_at + gap.max(rest)).min(self.next_look)
     }
 
     fn open(
@@ -139,10 +147,6 @@ impl Leveller {
         let needs_spares = state.drives().any(|(drive, _)| state.needs_cover(drive));
         let crowded =
             if needs_spares { state.crowded_nodes(reports, self.tuning.crowded_percent) } else { Vec::new() };
-        if state.stand_in_count() > 0 {
-            // No event says that a stand-in's drive has become crowded.
-            self.due = self.due.min(now + self.tuning.tick * PATIENCE_TICKS);
-        }
         let unreached = BTreeSet::from_iter(state.broken_links(reports).into_iter().map(|(_, to)| to));
         // Beside a lost seat, each read of an unclean disk needs space. The estimate misses a slot that is larger than most.
         let unclean = LazyCell::new(|| {
