@@ -76,3 +76,5 @@ A hundred hosts of 8 cores with ten nodes each, and fifty of 4 cores with one ga
 [Where the time goes](where-the-time-goes.md) has the answer.
 
 **After the first cures: does an event still tip a host over, and what is the next cost?** The first run lost every event to one or two hosts whose tunnels were full. So the second has 200 storage hosts of 4 cores with five nodes each, which halves the packets in each tunnel for the same cores.
+
+**With all cures: are guests served sooner after a cold start, and does a wave hold at the full rate?** The third run has the second's machines. Its false alarm cuts only the links to the grantors, where the second froze the nodes.
