@@ -1,7 +1,7 @@
 //! The benchmarks run from start to finish, and their figures add up.
 
 use std::fs::{self, File};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::LazyLock;
 
 use serde_json::Value;
@@ -203,25 +203,38 @@ fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_
     };
     until("three nodes vote", has_three_voters);
     until("the gateway listens", || root.join("h1/g1/nbd.sock").exists());
+    let mut watch = step(0, &format!("watch 127.255.{subnet}.200")).spawn().unwrap();
     for (host, line) in [
         (0, "admin wait"),
         (0, "disks 2 load-1-"),
-        (1, "load calm 2 --rate 200 --duration 1s"),
-        (2, "wave 1s 1 1"),
+        (1, "--phase calm load 2 --rate 200 --duration 1s"),
+        (2, "--phase wave stop 1 1"),
+        (2, "rest 1s"),
+        (2, "start 1 1"),
         (0, "admin wait"),
-        (0, "cpu idle 200ms"),
     ] {
         succeed(&mut step(host, line));
     }
-    let summary = succeed(Command::new(&*BENCH).arg("summary").arg(root.join("logs")));
+    let sum_up = || Command::new(&*BENCH).arg("summary").arg(root.join("logs")).output().unwrap();
+    let printed = |output: &Output| String::from_utf8_lossy(&output.stdout).into_owned();
+    until("a sample follows the wave", || printed(&sum_up()).contains("  1 were up: half "));
+    let whole = sum_up();
+    fs::remove_file(root.join("logs/h1/verdicts.jsonl")).unwrap();
+    let (summary, cut_short) = (printed(&whole), sum_up());
     for host in 0..3 {
         succeed(&mut step(host, "clean"));
     }
+    watch.wait().unwrap();
+
+    assert!(whole.status.success() && !cut_short.status.success());
+    assert!(printed(&cut_short).contains("1 loads failed or were cut short"));
 
     for expected in [
-        "calm: 1 hosts, ",
-        " 0 errors, 0 wrong answers",
-        "idle: the median host was ",
+        "\ncalm: ",
+        "1 loads have ended, with ",
+        " 0 errors and 0 wrong answers",
+        "  1 stopped: half ",
+        ", idle ",
         "h2: TERM",
         " reached 3 nodes in ",
         "; 1 catching up; ",
@@ -229,6 +242,11 @@ fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_
     ] {
         assert!(summary.contains(expected), "no {expected:?} in\n{summary}");
     }
+    let calm = summary.split("\ncalm: ").nth(1).and_then(|it| it.split("\n\n").next()).unwrap();
+    assert!(
+        !calm.contains(" 0 operations") && !calm.contains("median 0.0 ms, p99 0 ms, longest 0 ms;"),
+        "{calm}"
+    );
     assert!(!root.join("h2").exists());
 }
 

@@ -46,6 +46,8 @@ const TOKEN_SECONDS: u32 = 24 * 60 * 60;
 const ACTIONS_FILE: &str = "actions";
 /// An action that begins a phase is this, and the phase's name.
 const PHASE_PREFIX: &str = "phase ";
+/// The action that every load records before it opens a disk.
+const LOAD_ACTION: &str = "load";
 /// The files there with the guests' latencies, each load's report, and the sampler's records.
 const GUESTS_FILE: &str = "guests.jsonl";
 const VERDICTS_FILE: &str = "verdicts.jsonl";
@@ -318,7 +320,8 @@ impl Host {
 
     /// Returns whether the load met no error and no wrong answer.
     fn load(&self, args: &guests::Args) -> Result<bool, Error> {
-        processes::adopt_self(&self.dir.join(LOAD_HOME))?;
+        let _home = processes::adopt_self(&self.dir.join(LOAD_HOME))?;
+        self.record_action(LOAD_ACTION)?;
         let socket = self.socket_of(&self.gateway_name());
         let uris = (1..=args.count).map(|disk| Uri::unix(&socket, format!("load-{}-{disk}", self.number)));
         let report = guests::run(args, Disks::used(uris), Records::open(self.logs.join(GUESTS_FILE))?)?;
@@ -328,7 +331,7 @@ impl Host {
     }
 
     fn watch(&self, peers: &[IpAddr]) -> Result<(), Error> {
-        processes::adopt_self(&self.dir.join(WATCH_HOME))?;
+        let _home = processes::adopt_self(&self.dir.join(WATCH_HOME))?;
         let echo = Echo::start(self.address, peers.to_vec()).map_err(Error::Transport)?;
         watch::run(&self.dir, &echo, Records::open(self.logs.join(WATCH_FILE))?)
     }

@@ -31,10 +31,20 @@ pub(super) fn launch(command: &mut Command, home: &Path, log: &Path) -> Result<(
     record_pid(home, process::spawn_logged(command, log)?.id())
 }
 
+/// Removes a file with this process's id when it is dropped, so that no later step signals a stranger who has that id.
+pub(super) struct OwnPidFile(PathBuf);
+
+impl Drop for OwnPidFile {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
 /// Makes this process the one of `home`.
-pub(super) fn adopt_self(home: &Path) -> Result<(), Error> {
+pub(super) fn adopt_self(home: &Path) -> Result<OwnPidFile, Error> {
     fs::create_dir_all(home).map_err(cannot("create", home))?;
-    record_pid(home, std::process::id())
+    record_pid(home, std::process::id())?;
+    Ok(OwnPidFile(home.join(PID_FILE)))
 }
 
 /// Returns those of the processes that were running.

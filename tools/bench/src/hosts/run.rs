@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::epochs::{Epochs, time_of};
 use super::records::Micros;
-use super::{ACTIONS_FILE, GUESTS_FILE, PHASE_PREFIX, VERDICTS_FILE, WATCH_FILE, guests, watch};
+use super::{ACTIONS_FILE, GUESTS_FILE, LOAD_ACTION, PHASE_PREFIX, VERDICTS_FILE, WATCH_FILE, guests, watch};
 use crate::entries;
 use crate::error::{Error, cannot};
 
@@ -30,6 +30,7 @@ pub(super) struct Run {
     pub(super) phases: BTreeMap<String, Micros>,
     /// The steps that the hosts have taken, and what the admin was told.
     pub(super) actions: Vec<(Micros, String)>,
+    pub(super) loads_begun: usize,
     pub(super) verdicts: Vec<Verdict>,
 }
 
@@ -78,6 +79,7 @@ impl Run {
 
     fn add_action(&mut self, host: &str, line: &str) {
         let (Some(at), Some((_, action))) = (time_of(line), line.split_once(' ')) else { return };
+        self.loads_begun += usize::from(action == LOAD_ACTION);
         match action.strip_prefix(PHASE_PREFIX) {
             Some(phase) => {
                 let began = self.phases.entry(phase.to_owned()).or_insert(at);

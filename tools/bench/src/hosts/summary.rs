@@ -24,15 +24,18 @@ pub(crate) struct Summary {
     /// Epochs and the hosts' steps, in order of time.
     timeline: Vec<String>,
     phases: Vec<Phase>,
-    /// Of each load that has ended. The others' answers have no verdict.
+    /// Of each load that has ended.
     verdicts: Vec<Verdict>,
+    /// These may have met errors or wrong answers.
+    loads_without_verdict: usize,
 }
 
 pub(crate) fn run(Args { folder }: &Args) -> Result<Summary, Error> {
     let run = Run::read(folder)?;
     let mut starts = Vec::from_iter(run.phases.iter().map(|(name, &at)| (at, name)));
     starts.sort();
-    let last_sample = run.hosts.iter().filter_map(|host| host.samples.last()).map(|it| it.at).max();
+    let sampled = run.hosts.iter().filter_map(|host| Some(host.samples.last()?.at));
+    let last_sample = sampled.chain(run.hosts.iter().filter_map(|host| Some(host.guests.last()?.at))).max();
     let ends = starts.iter().skip(1).map(|&(at, _)| at).chain(last_sample);
     let phases = starts.iter().zip(ends).map(|(&(start, name), end)| Phase::of(&run, name, &(start..end)));
     let phases = phases.collect();
@@ -44,12 +47,18 @@ pub(crate) fn run(Args { folder }: &Args) -> Result<Summary, Error> {
         let time = SystemTime::UNIX_EPOCH + Duration::from_micros(at.unsigned_abs());
         format!("{} {text}", humantime::format_rfc3339_millis(time))
     };
-    Ok(Summary { timeline: timeline.into_iter().map(line).collect(), phases, verdicts: run.verdicts })
+    Ok(Summary {
+        timeline: timeline.into_iter().map(line).collect(),
+        phases,
+        loads_without_verdict: run.loads_begun.saturating_sub(run.verdicts.len()),
+        verdicts: run.verdicts,
+    })
 }
 
 impl Findings for Summary {
     fn passed(&self) -> bool {
-        self.verdicts.iter().all(|it| it.errors == 0 && it.violations.is_empty())
+        self.loads_without_verdict == 0
+            && self.verdicts.iter().all(|it| it.errors == 0 && it.violations.is_empty())
     }
 }
 
@@ -60,6 +69,9 @@ impl fmt::Display for Summary {
         }
         for phase in &self.phases {
             write!(f, "\n{phase}")?;
+        }
+        if self.loads_without_verdict > 0 {
+            writeln!(f, "\n{} loads failed or were cut short", self.loads_without_verdict)?;
         }
         let total = |count: fn(&Verdict) -> u64| self.verdicts.iter().map(count).sum::<u64>();
         writeln!(
