@@ -47,7 +47,7 @@ impl Store {
             (Some(("s3", place)), Some(bucket)) => open_bucket(place, bucket),
             (Some(("s3", _)), None) => Err("the configuration has no [s3] with its keys".into()),
             (Some(_), _) => Err("a store is s3://BUCKET/PREFIX, or a folder".into()),
-            (None, _) => open_folder(&config.store),
+            (None, _) => open_folder(&config.store, !config.mirrors.is_empty()),
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -165,8 +165,16 @@ impl Remote {
 
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
 
-fn open_folder(folder: &str) -> Opened {
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true)))
+/// A mirror's folder may be missing, since a standby must be able to take over without it. It then looks empty.
+fn open_folder(folder: &str, may_be_missing: bool) -> Opened {
+    let durable = |files: LocalFileSystem| files.with_fsync(true).with_automatic_cleanup(true);
+    match LocalFileSystem::new_with_prefix(folder) {
+        Err(_) if may_be_missing => {
+            let prefix = Path::from_absolute_path(std::path::absolute(folder)?)?;
+            Ok(Arc::new(PrefixStore::new(durable(LocalFileSystem::new()), prefix)))
+        }
+        files => Ok(Arc::new(durable(files?))),
+    }
 }
 
 /// The builder always gets both keys. Without them, it would ask a cloud's metadata address for some.

@@ -5,7 +5,7 @@ use paddock_diff::{Changes, Checksum, Header};
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map};
 
 use super::restore::write_backup;
-use super::{Copier, check_still_open, nbd_error};
+use super::{Copier, check_still_open, nbd_error, snapshot_of};
 use crate::context::Outcome;
 
 impl Copier<'_> {
@@ -16,12 +16,24 @@ impl Copier<'_> {
         let new = |base| NewDiff { size: header.size(), base: Some(base), for_standby: true };
         match &header {
             Header::Diff(diff) => {
-                let base = self.check_base(name, &mut held, diff)?;
+                let base = match self.check_base(name, &mut held, diff) {
+                    // The gateway compares no disk with a snapshot behind which it has been rolled back.
+                    Err(problem) if problem.code == "refused" => {
+                        check_still_open(&mut held)?;
+                        return Err(Problem { code: "changed".to_owned(), ..problem });
+                    }
+                    base => base?,
+                };
                 self.while_applying(name, &new(base.snapshot.id), || {
                     self.write_diff(name, held, base, diff, backup)
                 })
             }
             Header::Full(_) => {
+                // Another runner may have had the disk meanwhile. A failure would then roll back its copy.
+                let disk = self.admin.disk(name)?;
+                if header.snapshot().is_some_and(|it| snapshot_of(&disk, it).is_some()) {
+                    return Ok(0);
+                }
                 let base = disk.snapshots.last().ok_or_else(|| {
                     Problem::new(
                         Kind::Failed,

@@ -42,9 +42,12 @@ impl Mirror {
         cluster.admin().find_disks(&DiskFilter { label: Some(self.label.clone()), ..DiskFilter::default() })
     }
 
-    /// A disk that is in no group is one by itself.
+    /// A disk that is in no group is one by itself. A project chooses its disks' names, which must not be others' groups.
     pub(super) fn group_of(&self, disk: &Disk) -> String {
-        group_name(self.group_by.as_deref(), disk).unwrap_or_else(|| disk.name.clone())
+        group_name(self.group_by.as_deref(), disk).unwrap_or_else(|| match disk.labels.get("project") {
+            Some(project) => format!("{project}/{}", disk.name),
+            None => disk.name.clone(),
+        })
     }
 
     /// The share of what the event log can carry that this many disks take.

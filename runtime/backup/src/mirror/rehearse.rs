@@ -11,6 +11,8 @@ use crate::Result;
 
 /// A clone has this label, with the name of its snapshot.
 const LABEL: &str = "rehearsal";
+/// An operator keeps a clone by giving it another name.
+const SUFFIX: &str = "-rehearsal";
 
 impl Mirrors<'_> {
     /// Returns the clones. A group that has a whole set of them keeps it.
@@ -41,6 +43,7 @@ impl Mirrors<'_> {
             .find_disks(&DiskFilter { label: Some(LABEL.into()), ..DiskFilter::default() })?;
         let is_chosen =
             |(id, _)| choice.mirror.is_some_and(|it| is_of_mirror(id, it) && choice.includes(it, id));
+        clones.retain(|clone| clone.name.ends_with(SUFFIX));
         clones.retain(|clone| MirrorPoint::of_snapshot(&clone.labels[LABEL]).is_some_and(is_chosen));
         Ok(clones)
     }
@@ -48,7 +51,7 @@ impl Mirrors<'_> {
     fn clone_group(&self, group: &Group) -> Result<()> {
         let (admin, members) = (self.cluster.admin(), group.members());
         let snapshot = group.point().ok_or_else(super::switch::no_point)?.snapshot(group.id);
-        let name_of = |disk: &Disk| format!("{}-rehearsal", disk.name);
+        let name_of = |disk: &Disk| format!("{}{SUFFIX}", disk.name);
         let is_own = |clone: &Disk| {
             clone
                 .labels
@@ -61,6 +64,13 @@ impl Mirrors<'_> {
         if earlier.len() == members.len()
             && earlier.iter().all(|it| it.labels[LABEL] == earlier[0].labels[LABEL])
         {
+            if let Some(clone) = earlier.first().filter(|it| it.labels[LABEL] != snapshot) {
+                self.remark(format!(
+                    "{} keeps the clones of an earlier point, made at {}; for new ones, run this with --end first",
+                    group.name(),
+                    crate::restore::date(clone.created)
+                ));
+            }
             return Ok(());
         }
         // The runner has replaced their point before the set was whole, or the command was killed.

@@ -31,11 +31,17 @@ impl Group<'_> {
     fn points_on(&self, disk: &Disk) -> Vec<MirrorPoint> {
         let mut points = Vec::new();
         for (group, point) in disk.snapshots.iter().filter_map(|it| MirrorPoint::of_snapshot(&it.name)) {
-            if group == self.id && points.last() < Some(&point) {
+            if group == self.id && points.last() < Some(&point) && !self.is_premature(disk, point) {
                 points.push(point);
             }
         }
         points
+    }
+
+    /// Whoever may take a snapshot can name it like a term's last point, which only a demoted disk can have.
+    pub(super) fn is_premature(&self, disk: &Disk, point: MirrorPoint) -> bool {
+        let mark = disk.mirror.as_ref().filter(|mark| mark.group == self.key());
+        point.number == FINAL && mark.is_none_or(|it| it.side == MirrorSide::Source && it.term <= point.term)
     }
 
     pub(super) fn backlog(&self) -> Backlog {

@@ -72,8 +72,10 @@ impl Mirrors<'_> {
             }
         }
         disks.sort();
+        let whole =
+            members.iter().filter(|disk| point.is_some_and(|it| group.snapshot_at(disk, it).is_some()));
         let is_incomplete =
-            state == GroupState::Standby && group.mark().is_some_and(|it| it.disks != disks.len());
+            state == GroupState::Standby && group.mark().is_some_and(|it| it.disks != whole.count());
         GroupStatus {
             mirror: group.mirror.to_owned(),
             group: group.name(),

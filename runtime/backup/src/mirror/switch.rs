@@ -3,7 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_admin_types::{Disk, Kind, MirrorSide, Problem};
+use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
+use paddock_membership::MirrorPoint;
 
 use super::layout::FINAL;
 use super::survey::{Group, Survey, side_of};
@@ -136,7 +137,20 @@ impl Mirrors<'_> {
         if group.side() != MirrorSide::Source {
             return Ok(());
         }
-        self.mark(group, &group.members(), (group.term(&self.site), MirrorSide::Demoted), group.point())
+        let (members, term) = (group.members(), group.term(&self.site));
+        for disk in &members {
+            for Snapshot { name, .. } in &disk.snapshots {
+                if MirrorPoint::of_snapshot(name)
+                    .is_some_and(|(id, point)| id == group.id && group.is_premature(disk, point))
+                {
+                    let name = format!("{}@{name}", disk.name);
+                    let message = format!("{name} would pass for the group's last point");
+                    return Err(Problem::new(Kind::Conflict, "snapshot_exists", message)
+                        .next(format!("paddock disk remove {name}")));
+                }
+            }
+        }
+        self.mark(group, &members, (term, MirrorSide::Demoted), group.point())
     }
 
     /// The service may be applying the same points. If it has stopped in the middle of one, that is undone.

@@ -158,6 +158,85 @@ fn a_demoted_group_sends_no_point_that_lacks_one_of_its_disks() {
 }
 
 #[test]
+fn a_standby_is_promoted_although_the_store_s_folder_is_gone() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    sync(&a, &b);
+    shell(&a, "mv store away");
+
+    refused(&b, "mirror promote dr", "no_store");
+    b.run("mirror promote dr --force");
+
+    assert_eq!((&*group(&b).state, moment_of(&b, "")), ("source", 5));
+    assert!(!a.dir().join("store").exists());
+}
+
+#[test]
+fn a_standby_that_was_rolled_back_is_copied_again_and_one_that_lacks_its_point_lags() {
+    let (a, b) = sites();
+    let mut guest = Counter::at(&a, 0);
+    sync(&a, &b);
+    b.run("disk snapshot log early");
+    guest.count(5);
+    sync(&a, &b);
+    b.run("disk roll-back log@early --yes");
+
+    guest.count(5);
+    heal(&a, &b);
+    assert_eq!(rehearsed_moment(&b), 10);
+
+    let point = b.admin().disk("log").unwrap().mirror.unwrap().snapshot.unwrap();
+    assert!(!group(&b).lagging);
+    b.run(&format!("disk remove log@{point} --yes"));
+    assert!(group(&b).lagging);
+}
+
+#[test]
+fn a_rehearsal_says_that_its_clones_are_old_and_spares_one_that_was_renamed() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    sync(&a, &b);
+    b.run("mirror rehearse dr");
+    sync(&a, &b);
+    let again = shell(&b, "paddock mirror rehearse dr 2>&1");
+
+    b.run("disk rename log-rehearsal kept");
+    b.run("mirror rehearse dr --end");
+
+    assert!(contents(&b, "kept") == contents(&a, "log") && b.admin().disk("data-rehearsal").is_err());
+    assert!(again.contains("earlier point"), "{again}");
+}
+
+#[test]
+fn a_snapshot_that_is_only_named_like_the_last_point_passes_for_no_demotion() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    let point = b.admin().disk("log").unwrap().mirror.unwrap().snapshot.unwrap();
+    let last = format!("{}.{}", point.rsplit_once('.').unwrap().0, u64::MAX);
+    shell(&a, &format!("for disk in data log; do paddock disk snapshot $disk {last}; done"));
+    Counter::at(&a, 0).count(5);
+    sync(&a, &b);
+
+    refused(&b, "mirror promote dr", "not_demoted");
+    refused(&a, "mirror demote dr", "snapshot_exists");
+
+    shell(&a, &format!("for disk in data log; do paddock disk remove $disk@{last} --yes; done"));
+    a.run("mirror demote dr");
+    b.run("mirror promote dr");
+    assert_eq!(moment_of(&b, ""), 5);
+}
+
+#[test]
+fn a_project_s_disk_does_not_join_another_s_group_by_its_name() {
+    let (a, _b) = sites();
+    a.run("disk create db 1M --label mirror=dr --label project=shop");
+
+    let groups: Vec<super::Group> = a.json("mirror status");
+
+    assert_eq!(Vec::from_iter(groups.iter().map(|it| it.disks.join(" "))), ["data log", "db"]);
+}
+
+#[test]
 fn a_mirror_touches_no_disk_of_the_standby_s_own_and_the_source_keeps_only_so_many_points() {
     let (a, b) = sites();
     b.run("disk create log 1M");
