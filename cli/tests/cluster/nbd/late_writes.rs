@@ -6,6 +6,7 @@ use std::net::{Shutdown, TcpStream};
 
 use paddock_known_issue::expect_failure;
 use paddock_load::nbd::{Map, Mapper};
+use paddock_load::{Client, Uri};
 
 use super::{listen, raw, small_cluster, tool};
 use crate::rig::{WAIT_TIMEOUT, until};
@@ -130,6 +131,28 @@ fn a_local_client_s_write_does_not_land_after_a_snapshot_that_was_taken_while_it
     rig.resume(&["g1"]).unwrap();
 
     assert_eq!(first_byte(&mut raw::open(&rig, "vm")), 0xaa, "the write landed after the snapshot");
+}
+
+/// The probe is the first byte of a reply, which a closed socket would answer with a reset. A replacement is admitted
+/// without any event, so the destination's read is the first that follows it.
+#[test]
+fn a_connection_that_has_just_replaced_another_is_probed_after_a_destination_s_read() {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    let (mut first, mut second) = (open(&address), open(&address));
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Client::open(&Uri::unix(&rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
+    write(&mut second, 0xaa);
+    send_write(&mut first, 0xbb);
+    raw::await_hang_up(&mut first);
+    let mut replacement = open(&address);
+    assert_eq!(destination.read(0, 1).unwrap(), [0xaa]);
+    rig.pause(&["n1", "n2"]).unwrap();
+
+    send_write(&mut replacement, 0xbb);
+
+    assert!(replacement.read_exact(&mut [0]).is_ok(), "the write was started without a probe");
 }
 
 /// It takes no further requests, so until the hang-up those for every other slot wait too.

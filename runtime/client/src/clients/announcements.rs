@@ -2,6 +2,7 @@
 
 use paddock_gateway::Gateway;
 use paddock_membership::Excerpt;
+use paddock_types::{Generation, Position};
 
 use super::{Clients, LAST_REPLIES_TIMEOUT, Stage};
 use crate::{Export, Time};
@@ -10,8 +11,9 @@ impl Clients {
     /// Tells the clients of every disk that a snapshot, or the other side of a migration, has read.
     pub(crate) fn announce_outside_reads(&mut self, state: &Excerpt) {
         for (_, client) in self.clients.iter_mut().filter(|(_, it)| it.shown.may_be_remote()) {
-            let Some(disk) = state.disk_named(&self.disks.by_key[client.usage.disk].name) else { continue };
-            let latest = (state.oldest_writable_generation(disk), disk.drain.as_ref().map(|it| it.since));
+            let Some(latest) = outside_reads(state, &self.disks.by_key[client.usage.disk].name) else {
+                continue;
+            };
             if let Some((sealed, _)) = client.outside_reads.replace(latest).filter(|&it| it != latest)
                 && let Stage::Open(frontend) = &mut client.stage
             {
@@ -62,4 +64,10 @@ impl Clients {
         self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, self.clients[key].usage.id));
         self.dismiss(now, core, key);
     }
+}
+
+/// Changes with each snapshot of the disk, and with each read for which a migration's destination asks its source.
+pub(super) fn outside_reads(state: &Excerpt, name: &str) -> Option<(Generation, Option<Position>)> {
+    let disk = state.disk_named(name)?;
+    Some((state.oldest_writable_generation(disk), disk.drain.as_ref().map(|it| it.since)))
 }

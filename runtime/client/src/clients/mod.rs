@@ -170,12 +170,13 @@ impl Clients {
             address: pending.address(),
         };
         let base = pending.base().map(str::to_owned);
-        let id = self.add(name.clone(), shown, arrival, guest, pending);
+        let id = self.add(core, name.clone(), shown, arrival, guest, pending);
         core.open(now, id, &name, shown, base.as_deref(), arrival);
     }
 
     fn add(
         &mut self,
+        core: &Gateway,
         name: String,
         shown: Key,
         arrival: Arrival,
@@ -185,6 +186,8 @@ impl Clients {
         let key = self.clients.vacant_key();
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
+        // The client may be admitted in this very view, and must then be told of a read that the next one shows.
+        let outside_reads = announcements::outside_reads(core.view(), &name);
         self.clients.insert(Client {
             shown,
             arrival,
@@ -192,7 +195,7 @@ impl Clients {
             usage: ClientUsage::new(id, self.disks.add_client(name, key), guest),
             size: u64::MAX,
             has_missed_growth: false,
-            outside_reads: None,
+            outside_reads,
             is_dismissed: false,
             recheck: None,
             inherited: None,

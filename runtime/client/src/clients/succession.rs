@@ -187,6 +187,7 @@ impl Clients {
             }
             // Only a second attempt would need the arrival, and an inherited connection gets none.
             let id = self.add(
+                core,
                 name.to_owned(),
                 inherited.standing.key,
                 Arrival::default(),
