@@ -111,7 +111,7 @@ The first design had refused this, since stamps, floors, hints, clocks and open 
 - **The clock** goes on, 15 s ahead. Proposals' ids and heartbeats' numbers start from it.
 
 The simulator found the need for that last one at once: every successor stopped, since the voters had heard more heartbeats of its session than it remembered.
-The cure has a cost. A hypervisor that is reverted with its memory is no longer found out if its gateway is replaced before its next heartbeat is answered.
+The cure has a cost. A hypervisor that is reverted with its memory was no longer found out if its gateway was replaced before its next heartbeat was answered. [Numbering heartbeats by the clock](attacks-on-shorter-paths.md#a-successor-hid-a-revert) has cured most of that.
 
 [A model](../tools/model/src/succession.rs) visits all 658 states of two processes, three writes and a snapshot, and catches five flaws. It leaves out floors, hints and keys, which stories with mutants cover.
 The random runs now also call a saved succession off. In 497 of them, with 1,719 successions, no answer was wrong. One failed since a trial began during a drain ([changed](changed-tests/succession-in-one-session.md)).

@@ -73,7 +73,7 @@ impl World {
         *self.device_mut(drive) = device;
     }
 
-    /// Puts a node back to an earlier moment together with its memory, as reverting a virtual machine does.
+    /// Puts a host back to an earlier moment together with its memory, as reverting a virtual machine does.
     /// A process cannot be copied, so it comes from a world that has had the same history up to that moment.
     pub(crate) fn revert(&mut self, id: HostId, mut earlier: World) {
         trace!(self, Events, "{} is reverted with its memory", self.host(id).name);
@@ -90,7 +90,7 @@ impl World {
         }
         process.life = host.life();
         (host.process, host.media, host.powered) = (Some(process), was.media.clone(), true);
-        host.heard = was.heard.clone();
+        (host.heard, host.is_reverted_gateway) = (was.heard.clone(), host.node().is_none());
         self.positions.remove(&id);
         self.suspend(id, Thread::ALL, self.now());
     }

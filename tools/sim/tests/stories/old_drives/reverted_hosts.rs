@@ -10,6 +10,7 @@ use super::holds_seat;
 use super::proofs::awaits;
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
 use crate::rotten_writes::rot_after_a_take_over;
+use crate::succession::succeed;
 use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
@@ -633,4 +634,42 @@ fn a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voter
     cluster.stop(guest.gateway, Ending::Kill);
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
     assert!(cluster.control(reverted).is_none());
+}
+
+/// Reverts the guest's gateway to before two writes. Also returns what keeps its heartbeats from the voters.
+fn revert_the_gateway() -> (Cluster, Guest, Block, Interception) {
+    let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        cluster.run_for(cluster.lease() * 2);
+        (cluster, guest, block)
+    });
+    cluster.write(guest, block, "tuesday");
+    cluster.write(guest, block, "wednesday");
+    cluster.run_for(cluster.lease() * 4);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.nodes());
+    cluster.revert(guest.gateway, earlier);
+    (cluster, guest, block, heartbeats)
+}
+
+#[test]
+fn the_successor_of_a_reverted_gateway_stops_too() {
+    let (mut cluster, guest, block, heartbeats) = revert_the_gateway();
+    succeed(&mut cluster, block, [guest]);
+
+    cluster.lose(heartbeats);
+
+    assert!(cluster.comes_within(cluster.lease() / 2, |cluster| cluster.control(guest.gateway).is_none()));
+    cluster.launch(guest.gateway);
+    let guest = cluster.reconnect(guest, "web-1").unwrap();
+    cluster.write(guest, block, "thursday");
+    assert_eq!(cluster.read(guest, block), "thursday");
+}
+
+#[test]
+fn a_reverted_gateway_loses_the_writes_that_it_takes_before_a_heartbeat_is_answered() {
+    let (mut cluster, guest, block, _) = revert_the_gateway();
+    expect_failure("promises 1 and 4", || {
+        cluster.write(guest, block, "thursday");
+        assert_eq!(cluster.read(guest, block), "thursday");
+    });
 }
