@@ -34,12 +34,12 @@ These are single runs on eight cores of a machine whose other 24 were overloaded
 
 | | `begin`, s | Longest stall, s | Elections | Suspects |
 | --- | --- | --- | --- | --- |
-| before | refused after 30 | | not seen | not seen |
+| before | refused after 30 | | not looked for | not looked for |
 | revert checks and summons | refused; 18.1 | 6.7 | 3 | none |
 | bounded hedging, the cheap look at a barrier, and no change of grantors in a rehearsal | 13.8 | 2.0 | 3 | 6, never logged |
 | rarer reviews, and spaced starts that measured the wrong thread | refused | | 5 | 17 or more |
 | spaced starts, and patience with late nodes | refused | | none | none |
-| repairs first | 38.1 | 1.1 | not seen | not seen |
+| repairs first | 38.1 | 1.1 | 1 | none |
 
 Each refusal said that a replica had missed writes. The repair for that had queued behind all the levellings.
 **Spacing trades time for calm:** on such a machine `begin` takes nearly three times as long, and has 18 epochs in place of 13. What is left of the stall we take for the opening of the levellings, which 120 nodes work out at once, and often twice. That was not measured apart.
