@@ -37,7 +37,7 @@ Each visit needs a new link, and a link's first request waits for a heartbeat th
 | **Open the next visit's link during this one** | `AwaitHeartbeat` in the background counts as a link's first request, and hastens nothing. Visits are 2 s apart, so a regular heartbeat falls between. No rule and no message changes. |
 
 The first visit of each cycle still hastens one, and so may any visit under a lease of more than 5 s. A cluster of under 64 drives does as before.
-In the simulator, ten hosts of six drives at the pace of 1,000 sent 87% more control traffic with disks than without. The story now allows 25%.
+In the simulator, ten hosts of six drives at the pace of 1,000 sent 87% more control traffic with disks than without. The story now allows 5%, since a [revert check](revert-checks.md) in each heartbeat's place would add 9%.
 Among the 120 real nodes, a voter's liveness thread then took 1.9 to 2.0%, and a plain node's 0.12%. But compaction, which we had not touched, fell as much as the voter's share did, so that pair of runs shows no gain for a voter. With one drive a host there is little to gain.
 
 ## Memory

@@ -29,5 +29,8 @@ fn anti_entropy_adds_no_heartbeats_at_the_pace_of_a_thousand_nodes() {
     let with_disks = control_traffic(&mut cluster);
 
     assert!(compared(&cluster) > compared_before, "anti-entropy did not run");
-    assert!(with_disks < without_disks * 5 / 4, "{with_disks} bytes with disks, and {without_disks} without");
+    assert!(
+        with_disks < without_disks * 21 / 20,
+        "{with_disks} bytes with disks, and {without_disks} without"
+    );
 }
