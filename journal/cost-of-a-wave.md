@@ -69,6 +69,8 @@ The table's steps cost 100 to 300 ns each with a cold cache, and there are 260,0
 
 ## What still stalls an overloaded machine
 
+*[A later entry](wave-under-overload.md) found other causes than those that this section names.*
+
 With 120 nodes on six cores, the longest stall has **risen**. Most of it is no longer the epochs. `begin` makes every drive dial every other, which is 14,000 handshakes of a millisecond each, and each new link costs a heartbeat to 20 grantors.
 That saturates the cores for seconds, and guests' backlogs grow meanwhile. Before, the gaps between batches of 8,192 levellings had let them drain.
 

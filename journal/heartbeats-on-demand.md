@@ -1,5 +1,7 @@
 # Heartbeats on demand
 
+*From format 4 on, [a revert check](revert-checks.md) takes the place of most of these heartbeats.*
+
 ## The problem
 
 A host that is reverted with its memory must not serve before it can have found that out. So a link's first request waits for the answer to a fresh heartbeat, and so does the first read after a handover.
