@@ -47,13 +47,36 @@ Each refusal said that a replica had missed writes. The repair for that had queu
 **A cold start** of 32 nodes with 12 drives on the same cores served its guests after 25.7 s, once catch-ups could be spaced by up to 1.2 s. With 100 ms at most it had not after 60 s.
 It was not healthy after 200 s, and had accepted 248,000 connections for 147,000 pairs of drives. Its 1.1 million queries and those links need about 90 s of six cores, and a drive closes its links after a second without a query.
 
+## On 32 idle cores
+
+The same wave ran three times with each build in turn, with thin link-time optimisation. The later build also has cheaper links and store reads, so the gains are not all this work's.
+
+| | 165cf873 | b4652a60 |
+| --- | --- | --- |
+| longest stall, ms | 163, 109, 129 | 32, 22, 43 |
+| guests that waited 100 ms, of 128 | 25, 2, 9 | none |
+| `begin`, s | 4.2, 3.4, 3.7 | 2.9, 2.9, 3.3 |
+| entries; epochs | 83 to 88; 8 to 9 | 40 to 43; 8 to 9 |
+| a bystander's control thread, s | 0.23, 0.14, 0.15 | 0.13, 0.12, 0.13 |
+| the same among 15 nodes with 5,000 disks, once | 0.051 | 0.031 |
+| the busiest control thread, s | 1.3, 1.0, 1.1 | 0.5, 0.5, 0.5 |
+| `begin` for one of 20 nodes at the pace of 1,000, s | 1.9, 1.8, 1.9 | 1.0, 0.9, 0.9 |
+
+**The control thread still misses its goal of 0.05 s, and grows with the slots.** In one node's trace on the eight cores, applying and rehearsing took about 150 ms, of which 44 opened the levellings twice. Each node takes 260,000 steps of 100 to 300 ns, so it cannot get far below 50 ms.
+Only [seats that are derived from one record for each absence](cost-of-a-wave.md#options) would end that growth. They were not built.
+
+**The month of 600 nodes now gets through its first wave,** in one run of b4652a60 with `--away 3s --outage 3s --events wave`. `begin` took 14.8 s, the longest stall was 3.5 s, and creating the disks began one epoch. At rest the median node took 0.7% of a core and the busiest voter 7%, where they had 4 and 24.
+The wave took the drives' threads 460 s, control 186, liveness 172 and the nodes' other threads 299, which is 35 s of all 32 cores. The calm before it stalled for 1.3 s, which we did not trace. **The other eight events were not run.**
+
+**Memory was not cut.** A node has 93 MiB with 40,000 disks, of which [the disks' records and tables are 25](cost-at-rest.md#memory). With 200,000 those alone are twice the goal of 64 MiB. So the goal needs nodes that hold only the disks of their own slots.
+
 ## From 1,000 nodes on separate machines
 
 A run before these changes showed two more causes. Stories show each cure, and neither was timed by itself on real processes.
 
 - **Two slow hosts held every epoch.** They are a quorum of some slot, so the barrier must wait for one. A wait of over 625 ms was then repeated with twice the allowance, for each epoch anew. The leader now remembers the last wait for four leases. In the story the first epoch takes 7.6 s, and the next 3.0.
   The price is that a quorum which is cut off just after it has confirmed has that much longer to go unnoticed, while the cluster is slow. A wait for dead nodes is not remembered.
-- **One host's return took 15 epochs,** since 800 moves did not count as a wave. From 200 nodes on, a home drive's fills now hand over together. Levellings still do not wait.
+- **One host's return took 15 epochs,** since 800 moves did not count as a wave. From 200 nodes on, a home drive's fills now hand over together. Levellings still do not wait. In the story, whose fills trickle in, a return takes 5 epochs and 4.6 s in place of 10 and 9.1.
 
 **`begin` waited for slow heartbeats.** It needs a report of every node that is newer than the request, and the leader's table was made once in 625 ms. The node that has the request now has the leader *summon* the reports that are too old. `wait` does the same, and logs a barrier only for its first and last look, and for one in sixteen.
 

@@ -114,11 +114,11 @@ fn one_host_s_return_takes_few_epochs_at_the_pace_of_a_thousand_nodes() {
     cluster.run_for(2 * cluster.lease());
     assert!(cluster.state().stand_in_count() > 100);
     // Its drives' fills then end one by one, over some seconds.
-    cluster.move_away(host, Duration::from_millis(100));
+    cluster.limit_resyncs_to(host, 4096);
 
     let before = cluster.state().epoch();
     cluster.start(host);
     cluster.wait_until(|cluster| cluster.state().stand_in_count() == 0);
 
-    assert!(cluster.state().epoch().0 - before.0 <= 3, "from {before} to {}", cluster.state().epoch());
+    assert!(cluster.state().epoch().0 - before.0 <= 6, "from {before} to {}", cluster.state().epoch());
 }
