@@ -108,6 +108,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [A drive's turn](a-drives-turn.md) | Where does a drive's thread spend a request's time, and why were earlier figures for writes at 48 drives too high? |
 | [The gateway's path](gateway-path.md) | Where does a request's time go in the gateway, and what did each shortening gain? |
 | [Revert checks](revert-checks.md) | How is a new link served without a whole heartbeat to every listener? |
+| [Where the time goes](where-the-time-goes.md) | Where does the time go among 1,000 nodes of 12 drives, and what stands in the way of 100 ms? |
+| [A wave under overload](wave-under-overload.md) | Why did a wave overload a shared machine, and what does each cure gain? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
@@ -182,6 +184,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
 | [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |
 | [The outside checks of grantors, stand-ins, successions and encryption](checks-of-grantors-and-stand-ins.md) | What did outside checks find with grantors, stand-ins and encryption? |
+| [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
+| [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |

@@ -11,7 +11,7 @@ The fuzz target `membership` now lets `LateWatermarks` mark only a disk that the
 
 ## Review
 
-By an independent reader, who ran nothing. **`assert_stays_refused` is weaker under QEMU 8.2 and later.** It waits until the log has a refusal, but the first process has logged that already, and the next appends to the same file.
-So it counts the reads before QEMU has reconnected, and would pass if the next process served the guest. Counting the refusals after the stop, and awaiting one more, restores it. The tests that write over NBD await their answer, and so do check the next process.
+By an independent reader, who ran nothing. **`assert_stays_refused` was weaker under QEMU 8.2 and later.** It waited until the log had a refusal, but the first process had logged that already, and the next appends to the same file.
+So it counted the reads before QEMU had reconnected, and would have passed if the next process served the guest. Since 6272a99f it awaits a refusal by the next process, which restores it.
 
 The other changes are as strict. The fuzzer's rule now trusts the state's own `ousted_hosts`, and `a_gateway_can_have_a_disk_marked_by_naming_it_only_if_that_was_taken_from_it` checks that field.

@@ -11,7 +11,8 @@ Three mutants then survived. `anti_entropy_adds_no_heartbeats_at_the_pace_of_a_t
 
 ## Review
 
-By an independent reader, who ran nothing. They are as strict. `two_losers` asks for the heartbeat for all its callers, and before their copies are taken, so each still loses only what the voters have not heard.
+By an independent reader, who ran nothing. The five stories are as strict. `two_losers` asks for the heartbeat for all its callers, and before their copies are taken, so each still loses only what the voters have not heard.
 One assertion of the alias story's setup has changed with its request, from `is_done` to `!is_refusal`. Its verdict is the same.
 
-Revert checks also weakened a story that nobody changed: `anti_entropy_adds_no_heartbeats_at_the_pace_of_a_thousand_nodes` no longer caught its mutant at b2334596.
+The limit of anti-entropy is stricter. **The two mutants that have gained an edit are weaker,** since each is now caught only with a further guard removed.
+So no story shows that a heartbeat's own check of the logged id is needed. Keeping new links from the reverted node in that story would restore it, without the added edit.

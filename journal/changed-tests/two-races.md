@@ -20,5 +20,5 @@ A stall that ends by itself no longer fails the test. It is a count of its own, 
 By an independent reader, who ran nothing. The first test is as strict, since it waits for more before it asserts the same.
 
 **The month's test is weaker.** A disk that stalls for up to a minute, and that status does not name, used to fail it and now passes.
-The benchmark still fails such a stall by its goal of one second, but the test ignores all times. A shorter `BACKLOG_TIMEOUT` would narrow the gap, and make the test depend on the machine again.
+The benchmark still fails such a stall by its goal of one second, and from 600 nodes on by the count. But the test is smaller, and ignores all times. A shorter `BACKLOG_TIMEOUT` would narrow the gap, and make the test depend on the machine again.
 Why the 148 disks waited is still not known.
