@@ -33,6 +33,6 @@ With the cures, two of those seeds made 15 moves in 100 s, and no disk differed.
 ## Finding a slow VM
 
 Of three guests, one wrote 30 MiB/s and one was at its limit. `top --sort bytes` and `--sort limited` named them at once.
-Then two of the three nodes were paused for three seconds. `top`, `disk info` and the page all showed the stall, but none explained it: a pause within the lease is no event. The page offered two joins from two minutes earlier, which is [open](../docs/known-issues/misleading-answers/disk-page-blames-a-near-event.md).
+Then two of the three nodes were paused for three seconds. `top`, `disk info` and the page all showed the stall, but none explained it: a pause within the lease is no event. The page offered two joins from two minutes earlier, which is [open](../docs/known-issues/misleading-answers/disk-page-misses-a-short-hang.md).
 
 Not tried: S3, a mount that hangs, imports over NBD, and the live move.
