@@ -94,6 +94,27 @@ Commit 35573a0e has the switches, which changed in random order within one clust
 - **Ordering the hot functions in the program,** by the linker's `--symbol-ordering-file` from a profile. They had lain on 290 pages, and need 125. The kernel's share of a drive's thread went from 47.5 to 47.3% for reads, and from 38.2 to 37.0% for writes, so our share did not fall.
 - **Pieces of 128 or 64 KiB for large reads,** now that each is sent at once. A lone read took the same time within 3%, and streams lost 7 and 15%.
 
+## Against Vitastor, before and after
+
+[The benchmarks](../docs/benchmarks.md#speed-against-vitastor) have two series of 1004506b, which also has [the gateway's changes](gateway-path.md). No idle machine had Vitastor, and the load of this one was near 80.
+The table before them was from an idle machine, so **the two do not compare, and most of the difference is no gain.** Vitastor's write took 253 µs here at one time and 333 at another.
+
+| ÷ Vitastor | The earlier table | 165cf873's trial build, on this machine | 1004506b ÷ that build, in turn |
+| --- | --- | --- | --- |
+| 48 drives: CPU for a write | 1.44, with reservations | 1.00 (0.81-1.11) | 0.84 (0.77-0.95) |
+| for a read | 1.38 | 1.45 (1.26-1.51) | 0.86 (0.77-0.87) |
+| for the skewed load | 1.50, with reservations | 1.47 (1.29-1.58) | 0.85 (0.84-0.85) |
+| a lone write's time | 0.66, with reservations | 0.57 (0.57-0.72) | 0.74 (0.66-0.83) |
+| a lone read's | 0.89 | 1.01 (0.89-1.02) | **1.18 (1.01-1.23)** |
+| With flushes: a lone write's time | 0.53 | | 0.97 (0.84-1.18) |
+| the rate of 70% reads | 1.55 | | 1.06 (1.00-1.10) |
+| the rate of 1 MiB writes | 1.57 | | 0.99 (0.91-1.31) |
+| Six drives: a lone 1 MiB read, fresh; aged | 1.40; 1.57 | | |
+| CPU of quiet VMs | 1.50 | | |
+
+The last column includes what thin link-time optimisation gains, which the trial build lacks. Its slower lone read is three runs, and was not traced.
+Vitastor's B-tree library and one library of its monitor were older than the revisions that it asks for, and one call needed an `#ifdef` to build without RDMA.
+
 ## What stands in the way
 
 - **Small requests.** The kernel has 47% of a read on a drive's thread and 38% of a write, and ciphers and hashes a tenth more. If all our other code there were free, a read would still cost about 0.7 of today's total.
