@@ -104,6 +104,12 @@ fn a_command_that_comes_between_a_rehearsal_and_its_epoch_takes_effect() {
 
 #[test]
 fn one_host_s_return_takes_few_epochs_at_the_pace_of_a_thousand_nodes() {
+    assert!(epochs_of_a_return(|cluster, host| cluster.move_away(host, Duration::from_millis(100))) <= 3);
+    // Its drives' fills then end one by one, over some seconds.
+    assert!(epochs_of_a_return(|cluster, host| cluster.limit_resyncs_to(host, 4096)) <= 6);
+}
+
+fn epochs_of_a_return(hinder: fn(&mut Cluster, HostId)) -> u64 {
     let mut cluster = Sim::new().nodes(8).zones(8).drives(&[4; 8]).grace(minutes(3)).paced_as(1000).start();
     for nth in 0..60 {
         cluster.create_disk_of(&format!("vm-{nth}"), 64 << 20);
@@ -113,12 +119,11 @@ fn one_host_s_return_takes_few_epochs_at_the_pace_of_a_thousand_nodes() {
     cluster.stop(host, Ending::Goodbye);
     cluster.run_for(2 * cluster.lease());
     assert!(cluster.state().stand_in_count() > 100);
-    // Its drives' fills then end one by one, over some seconds.
-    cluster.limit_resyncs_to(host, 4096);
+    hinder(&mut cluster, host);
 
     let before = cluster.state().epoch();
     cluster.start(host);
     cluster.wait_until(|cluster| cluster.state().stand_in_count() == 0);
 
-    assert!(cluster.state().epoch().0 - before.0 <= 6, "from {before} to {}", cluster.state().epoch());
+    cluster.state().epoch().0 - before.0
 }
