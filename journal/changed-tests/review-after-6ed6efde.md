@@ -2,13 +2,13 @@
 
 An independent reader went through the changes to tests, mutants, fuzzers, the simulator and the benchmarks' verdicts, and ran nothing. The listed changes have their reviews in their own entries.
 
-## Weaker
+## Weaker for a while
 
 | What | The change | What restores it |
 | --- | --- | --- |
 | The mutant `slices_are_answered_out_of_order` | It came to break both the order of a whole answer and the place of each piece, so its story caught it if either path was tested. | One mutant for each edit. That is done, in 1db441c4. |
 | `paddock-bench summary` | It used to say on how many hosts a load had failed or was cut short. Its rewrite left such a load out, and passed even if no load had ended. | Demanding a verdict for each load that has begun. That is done, in 7bd0dda5. |
-| `one_host_s_return_takes_few_epochs_at_the_pace_of_a_thousand_nodes` | Its mutant survived. The returning host's resyncs are now capped, where its links were delayed, and the story allows six epochs in place of three. The new case is harder, but the old one has gone. | Playing both cases, each with its own limit. |
+| `one_host_s_return_takes_few_epochs_at_the_pace_of_a_thousand_nodes` | Its mutant survived. The returning host's resyncs were then capped, where its links had been delayed, and the story allowed six epochs in place of three. | Playing both cases, each with its own limit. That is done, in f38d77bd. |
 
 ## As strict
 
