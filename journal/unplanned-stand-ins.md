@@ -121,3 +121,14 @@ Each ran once at a286c3c9, on eight cores of a busy machine, under `paddock veri
 
 At 0be822b3, three runs of 30 nodes on 32 idle cores gave [the manual's figures](../docs/benchmarks.md#two-unplanned-failures), with no error or wrong answer.
 They replace single runs of 10 or 15 nodes on eight busy cores. Those had covered a host in 0.9 s and a zone of three in 1.2 s. They had stalled for 33 ms with two hosts, 103 ms with a zone and a host, 29 ms with flapping, 30 ms with loss, and 266 ms in a wave at 70%.
+
+## After the shorter paths and the revert checks
+
+`paddock-bench failures --trials host,wave` ran three times with each build in turn, on 32 idle cores with thin link-time optimisation. Each run takes half of its own peak. No answer was wrong.
+
+| | Operations a second | A host is covered, s | Stall when another dies, ms | Stall of a wave with a death, ms |
+| --- | --- | --- | --- | --- |
+| 6ed6efde | 22,007; 25,578; 25,257 | 0.86; 1.03; 1.08 | 37; 14; 22 | 21; 24; 21 |
+| f38d77bd | 28,839; 27,711; 28,972 | 1.20; 1.20; 1.24 | 20; 11; 9 | 25; 22; 15 |
+
+The peak is a seventh higher, and the stalls are no longer. Covering a host takes 0.2 s more, which we did not trace.

@@ -1,4 +1,4 @@
-# Two tests that failed now and then, by faults of their own
+# Tests that failed now and then, by faults of their own
 
 ## `a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_own`
 
@@ -22,3 +22,10 @@ By an independent reader, who ran nothing. The first test is as strict, since it
 **The month's test is weaker.** A disk that stalls for up to a minute, and that status does not name, used to fail it and now passes.
 The benchmark still fails such a stall by its goal of one second, and from 600 nodes on by the count. But the test is smaller, and ignores all times. A shorter `BACKLOG_TIMEOUT` would narrow the gap, and make the test depend on the machine again.
 Why the 148 disks waited is still not known.
+
+## `a_change_of_key_finishes_although_its_node_is_killed_at_each_step`
+
+Under load, it demanded a status without exceptions at the instant that `drive encrypt --wait` returned. One of two whole runs had `WRITES_MISSED` for two slots then, under a second after the drive had come up.
+We infer that those were writes in flight at its last handover. That code passes by itself, and the command does not promise its absence.
+
+The test now allows only that code at that instant, and then waits for a status without any.

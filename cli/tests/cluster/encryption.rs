@@ -229,7 +229,10 @@ fn a_change_of_key_finishes_although_its_node_is_killed_at_each_step() {
     rig.settle();
     rig.encrypt("n2/1 --wait");
     assert!(rig.label("n2").store != second.store && rig.json::<Value>("drive list n2")[0]["slots"] != 0);
-    assert_eq!(rig.status().exceptions, []);
+    // A drive can miss the writes that were under way as it got its last seats, and then fetches them.
+    let exceptions = rig.status().exceptions;
+    assert!(exceptions.iter().all(|it| it.code == "WRITES_MISSED"), "{exceptions:?}");
+    rig.until_status("no write is missed", |status| status.exceptions.is_empty());
     load.stop().assert_clean();
     disks.read_back().unwrap().assert_clean();
 }
