@@ -29,3 +29,10 @@ Under load, it demanded a status without exceptions at the instant that `drive e
 We infer that those were writes in flight at its last handover. That code passes by itself, and the command does not promise its absence.
 
 The test now allows only that code at that instant, and then waits for a status without any.
+
+### Review
+
+An independent reader, who ran nothing, agrees that the old test was wrong: `--wait` does wait up to 30 s for one status without `WRITES_MISSED`, but that status rests on the last heartbeats, and under load a later one may rightly show the code.
+**The replacement is a little weaker:** it allows the code for 120 s, where the runbook says "within seconds", and for any node, so a drive that stays behind for a minute after the command now passes.
+A bound of some seconds would close most of that gap, and the handover as the cause remains an inference.
+The new wait is unlikely to fail by chance, since it needs only one clean status in 120 s, at 400 requests a second and with no fault left.
