@@ -148,3 +148,8 @@ A gateway among 1,000 hosts needs about 1,900 links. The successor gave those fo
 
 NBD states a size only in its handshake, so the client must reconnect, and the gateway cannot tell which clients do. A flag of `disk grow` would have needed an event.
 `paddock gateway reconnect DISK` uses the socket that the restart needed anyway, and the operator is on that host for `block_resize` in any case.
+
+## On an idle machine
+
+`paddock-bench restarts --runs 2` ran three times with each build in turn, on 32 idle cores and without link-time optimisation. Over all four kinds of client, an upgrade's longest request took 108 to 274 ms at 6ed6efde, and 19 to 35 ms at 24dffd98.
+After a kill, QEMU waited 150 to 182 ms with the first, and 151 to 179 with the second.

@@ -139,6 +139,6 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Five stories that counted on a hastened heartbeat](revert-checks.md)
 - [A review of the tests that changed after 6ed6efde, and that no entry lists](review-after-6ed6efde.md)
 - [A succession within one session](succession-in-one-session.md)
-- [Two tests that failed now and then, by faults of their own](two-races.md)
+- [Tests that failed now and then, by faults of their own](two-races.md)
 - [Three tests that were written and replaced while the large cluster was tuned](renamed-beside-the-runs-at-full-size.md)
 - [The test of the steps for separate hosts follows the new steps](steps-for-separate-hosts.md)

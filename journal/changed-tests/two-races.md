@@ -28,7 +28,7 @@ Why the 148 disks waited is still not known.
 Under load, it demanded a status without exceptions at the instant that `drive encrypt --wait` returned. One of two whole runs had `WRITES_MISSED` for two slots then, under a second after the drive had come up.
 We infer that those were writes in flight at its last handover. That code passes by itself, and the command does not promise its absence.
 
-The test now allows only that code at that instant, and then waits for a status without any.
+The test now allows only that code, and for at most 15 s. It first allowed 120 s, which the review below is about.
 
 ### Review
 

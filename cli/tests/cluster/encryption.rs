@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use paddock_credentials::{Authority, Credential, node_key};
 use paddock_dev::{Fault, Options};
@@ -230,9 +231,12 @@ fn a_change_of_key_finishes_although_its_node_is_killed_at_each_step() {
     rig.encrypt("n2/1 --wait");
     assert!(rig.label("n2").store != second.store && rig.json::<Value>("drive list n2")[0]["slots"] != 0);
     // A drive can miss the writes that were under way as it got its last seats, and then fetches them.
-    let exceptions = rig.status().exceptions;
-    assert!(exceptions.iter().all(|it| it.code == "WRITES_MISSED"), "{exceptions:?}");
-    rig.until_status("no write is missed", |status| status.exceptions.is_empty());
+    let began = Instant::now();
+    until("no write is missed", || {
+        let (is_early, exceptions) = (began.elapsed() < Duration::from_secs(15), rig.status().exceptions);
+        assert!(exceptions.iter().all(|it| is_early && it.code == "WRITES_MISSED"), "{exceptions:?}");
+        exceptions.is_empty()
+    });
     load.stop().assert_clean();
     disks.read_back().unwrap().assert_clean();
 }
