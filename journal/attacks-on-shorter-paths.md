@@ -59,7 +59,7 @@ These were only reasoned about.
 
 Two weak spots were left, and neither was staged:
 
-- A successor reads over links that it has dialled beforehand, without any entry in between. A node that is snapshotted and reverted within those few seconds passes no revert check for it. That is one of [the short reverts](../docs/known-issues/lost-data/03-node-reverted-memory-serve-older-data.md) that are missed anyway.
+- A successor reads over links that it has dialled beforehand, without any entry in between. A node that is snapshotted and reverted within those few seconds passes no revert check for it. That is one of [the short reverts](../docs/known-issues/lost-data/node-is-reverted-with-its-memory.md) that are missed anyway.
 - If the old process is slow to exit, it can get an answer that counts its successor's heartbeats. It then logs a revert that never was, and ends.
 
 Nothing here attacked vhost-user-blk or NVMe/TCP on real processes, a full cluster, or pools.
