@@ -2,6 +2,7 @@
 
 One entry for each key decision, written when it was made: the problem, the options with their figures, and the wrong
 guesses. An entry tells how things stood then. [The design](../docs/design.md) tells how they stand now.
+If a later decision has replaced all or part of an entry, its first line says so. The table marks the entries that are wholly superseded. Older entries use [older words](vocabulary.md#reading-the-older-journal-files).
 The code, these entries and the reviews that they mention are the work of language models. An independent review is by one that had not written the change.
 
 | Entry | The question |
@@ -10,7 +11,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Replication](replication.md) | How do three copies stay right with no primary? |
 | [A full cluster](full-cluster.md) | How does a read get by with no space? |
 | [Counting space](counting-space.md) | What took space without being counted, and how does a node outlive `ENOSPC`? |
-| [The overflow area](overflow-area.md) | How does a node start and delete while another program takes every free block? |
+| [The overflow area](overflow-area.md) | How does a node start and delete while another program takes every free block? *Superseded.* |
 | [Remaining limits](remaining-limits.md) | Which limits on hostile gateways and full file systems were defects, and why do the others remain? |
 | [Seats](seats.md) | What does a drive count for after it has lost data, lost power or been given up? |
 | [The fill](fill.md) | How does a drive with an old copy return, without bringing an orphan write or losing a last good copy? |
@@ -23,18 +24,18 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
-| [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? (Replaced by the next.) |
+| [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? *Superseded.* |
 | [Voter recovery](voter-recovery.md) | When may a restarted voter vote, if no clock and no closed link can be believed? |
 | [The clock guard](clock-guard.md) | How does a node notice that its virtual machine was reverted with its memory? |
 | [Admins without a quorum](admins-without-a-quorum.md) | Whom may a node answer while it cannot know who was revoked? |
 | [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
 | [Excerpts](excerpts.md) | How does a gateway hold only its own disks, and stay as safe as with all? |
 | [A second look at excerpts](second-look-at-excerpts.md) | Where do excerpts, and other new rules, go wrong? |
-| [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? (Replaced by [the rejoin rule](../docs/design.md#the-rejoin-rule).) |
+| [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? *Superseded.* |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [Many drives](many-drives.md) | How does the cluster know drives, and which drive gets a slot? |
-| [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [The store](store.md) | How are blocks laid out, against power loss and rot? *Superseded.* |
 | [The page store](page-store.md) | How does a block take one page, be written once, and survive the loss of a leaf? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
 | [Tuning the page store](page-store-speed.md) | What brings a write near the bare device's cost, and why is there no homing? |
@@ -50,9 +51,9 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Vouching](vouching.md) | Who can verify a drive that no other drive can? |
 | [Tags](tags.md) | How does a version name its data, so that replicas agree without comparing it? |
 | [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |
-| [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
-| [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |
-| [Shadows](shadows.md) | Must a large overwrite be written twice? |
+| [A log, or extents](log-or-extents.md) | Would a log-structured store be better? *Superseded.* |
+| [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? *Superseded.* |
+| [Shadows](shadows.md) | Must a large overwrite be written twice? *Superseded.* |
 | [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
 | [The catalogue](catalogue.md) | How can disks be renamed, removed under their clones, restored, and snapshotted together? |
 | [The Cinder driver](cinder.md) | How do OpenStack's attachments and images map onto tokens? |
@@ -69,7 +70,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [An old epoch for a whole cut](an-old-epoch-for-a-whole-cut.md) | Can a quorum that serves the last epoch for a whole cut give a wrong answer? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
-| [Data threads](data-threads.md) | How does a node use more than one core? |
+| [Data threads](data-threads.md) | How does a node use more than one core? *Superseded.* |
 | [io_uring for sockets](io-uring-sockets.md) | Do fewer system calls make it faster? |
 | [One-replica reads](one-replica-reads.md) | Why does a read ask two holders? |
 | [Tuning](tuning.md) | What did the allocator, the cipher and the compiler gain? |
@@ -116,7 +117,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Projects](projects.md) | How is a credential kept to reading, or to some disks? |
 | [Used bytes](used-bytes.md) | How is a disk's data counted, when it lies on many drives? |
 | [The audit log](audit-log.md) | How does every node come by the same record of commands? |
-| [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? |
+| [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? *Superseded.* |
 | [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |
 | [Culprits](culprits.md) | How are broken links and slow drives found, if they pass heartbeats? |
 | [Whole copies](whole-copies.md) | How does a cluster go on when hosts never return from a blackout? |
@@ -126,7 +127,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The model](model.md) | How are the replication rules checked apart from their code? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
-| [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? (Replaced by the next.) |
+| [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? *Superseded.* |
 | [Keys](keys.md) | How does a disk know its client, when NBD does not say who that is? |
 | [Attacks on keys](attacks-on-keys.md) | Do keys, tokens and the keeper hold on real processes? |
 | [Installing](installing.md) | What does a real systemd need? |
@@ -134,15 +135,14 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Second attempts at the upgrade](upgrade-second-attempts.md) | What if a node dies between the upgrade's steps, or is restored after them? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [Format 3](format-3.md) | How does the state grow while two releases run side by side? |
-| [The cost of the fixes](cost-of-the-fixes.md) | What did sealing each commit, and the new checks of reads, cost? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | [Format 4](format-4.md) | How does the state grow without tricks, and how do old rules end? |
 | [Scheduled backups](scheduled-backups.md) | How do backups run by themselves, with nothing shared, locked or overwritten? |
 | [What a node costs at rest](cost-at-rest.md) | What does a node cost at rest, and where did a cold start's memory go? |
-| [How does every disk's figure reach whoever asks?](disk-figures.md) | How does every disk's figure reach whoever asks? |
-| [Why does a list of all disks take seconds?](long-lists.md) | Why does a list of all disks take seconds? |
-| [What goes into a support bundle, and how does it get there?](support-bundle.md) | What goes into a support bundle? |
+| [Every disk's figures](disk-figures.md) | How does every disk's figure reach whoever asks? |
+| [Long lists](long-lists.md) | Why does a list of all disks take seconds? |
+| [The support bundle](support-bundle.md) | What goes into a support bundle? |
 | [Pools](pools.md) | How are fast and slow nodes kept apart, and what does a second pool cost? |
 | [Mirrors](mirrors.md) | How does a second site follow and take over, and why is the runners' routine not audited? |
 | [Moving in](moving-in.md) | How does a disk come over from Ceph or any other storage, with little downtime? |
@@ -152,7 +152,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [Changed promises](changed-promises.md) | Which entries of the list of promises have changed, and are they as strong? |
 | [Changed tests](changed-tests/README.md) | Which tests were changed after they failed, and are they as strict? |
-| [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
+| [The cost of the fixes](cost-of-the-fixes.md) | What did sealing each commit, and the new checks of reads, cost? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
 | [Checked proofs](checked-proofs.md) | Which open losses and wrong answers have a proof or an attempt that covers them? |
 | [Contradictions](contradictions.md) | Where did the documents disagree, and what do they say now? |
@@ -161,11 +161,11 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
 | [The long checks before format 2](long-checks.md) | What did all mutants and many fresh seeds find? |
 | [The mutants that survived](mutants.md) | Do the stories still catch the broken code that they were written for? |
-| [The simulator's earlier samples](earlier-samples.md) | How many seeds failed at each earlier commit? |
+| [The simulator's earlier samples](earlier-samples.md) | How many seeds failed at each earlier commit? *Superseded.* |
 | [Stalls after the faults had stopped](stalls-after-faults.md) | Why did some fresh seeds never finish? |
 | [Seeds on which the simulator was wrong](wrong-checks.md) | Which checks failed a sound cluster, and what replaced them? |
 | [One wiring for the daemon and the simulator](process-core.md) | Where do the rules that span several cores live, so that the simulator reaches them? |
-| [One format](one-format.md) | How is the gate between formats tested while there is only one? |
+| [One format](one-format.md) | How is the gate between formats tested while there is only one? *Superseded.* |
 | [Test tiers](test-tiers.md) | Which tests are quick, and how do all of them share the cores? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
@@ -175,11 +175,11 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
-| [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? |
+| [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? *Superseded.* |
 | [Runs of the new features](runs-of-new-features.md) | Which goals do stand-ins, many drives, NVMe/TCP, nights and backups meet on an idle machine? |
 | [CI's stages, side by side](ci-in-parallel.md) | Where did CI's time go, and how was it cut with no test lost? |
 | [The gateway's crates](gateway-crates.md) | How is the gateway divided, so that the hot path knows no keys? |
-| [How is the replicated state divided?](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
+| [The parts of the state](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
 | [The outside checks of format 4](checks-of-format-4.md) | What did outside checks find on format 4? |
 | [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
 | [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |
@@ -192,11 +192,11 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |
 | [The changes before format 1](changes-before-format-1.md) | What did the changelog say before commit d397aac3? |
 | [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
-| [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? |
-| [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? |
+| [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? *Superseded.* |
+| [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? *Superseded.* |
 | [Separate machines](separate-machines.md) | What do real losses of power, and a real network, show? |
-| [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? |
-| [Earlier audits](earlier-audits.md) | What did each run of the audit find? |
+| [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? *Superseded.* |
+| [Earlier audits](earlier-audits.md) | What did each run of the audit find? *Superseded.* |
 | [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |
 | [What credentials can still do](powers-of-credentials.md) | Which powers of a limited or stolen credential break no promise, and which are open? |
 | [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? |

@@ -1,3 +1,5 @@
+**Superseded in part by [signed requests](bugs/revoked-admin-keeps-the-node-proof.md).** A signature has replaced the fixed proof of a node's credential.
+
 # Admins without a quorum
 
 ## The problem

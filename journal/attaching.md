@@ -1,6 +1,8 @@
+**Superseded in part by [ownership](ownership.md), and then by [one writer](one-writer.md).** What this entry says of absent gateways, and of admitting a further client, no longer holds.
+
 # Attaching: a disk's readers are named in the state, and the nodes check
 
-*4 January 2027.* [Ownership](ownership.md) has since replaced what this says of absent gateways, and of admitting a further client.
+*4 January 2027.*
 
 ## The problem
 

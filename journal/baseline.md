@@ -1,3 +1,5 @@
+**Superseded by [the benchmarks](../docs/benchmarks.md).** These figures are of the first whole version.
+
 # The baseline
 
 The tag `baseline` is commit `f148a8fcdca3f2ca168e17f13872b6995fa5bfc4`, the first whole version: the five scenarios in

@@ -1,3 +1,5 @@
+**Superseded in part by [pacing recovery](pacing.md).** Catch-ups no longer have a fixed highest rate.
+
 # The pace of catching up
 
 A returning node should get its copies back soon, and no guest should notice. The second comes first.

@@ -1,3 +1,5 @@
+**Superseded in part by [a later fix](bugs/cinder-trusts-too-much.md).** A read-only attachment can no longer write.
+
 # The Cinder driver
 
 OpenStack could not use Paddock. The driver had to install beside an unpatched Cinder, and attach with unpatched os-brick. The options that lost were argued, and not built.

@@ -1,3 +1,5 @@
+**Superseded in part by [one durable write for a commit](one-write-for-a-commit.md).** An encrypted store no longer waits for the seal whose cost is measured here.
+
 # What the fixes of the data path cost
 
 Four fixes touch every request: a commit is answered only once it is sealed, a gateway remembers what it saw acknowledged, a read stays under a checksum, and long requests are cut between blocks.

@@ -1,3 +1,5 @@
+**Superseded in part by [the page store](page-store.md) and [seats](seats.md).** The ballast, the tables of stamps and the verifiers are gone.
+
 # Counting space
 
 **Problem.** An attack from outside on `da74f96` found four ways to take space that nobody counted.

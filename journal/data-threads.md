@@ -1,3 +1,5 @@
+**Superseded by [a thread for each drive](a-thread-for-each-drive.md).** Threads no longer share a store.
+
 # More than one data thread
 
 A node's data path was one thread, so a node with eight cores served no more than a node with one. It had to grow without

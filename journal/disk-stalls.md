@@ -1,3 +1,5 @@
+**Superseded in part by [the page store](page-store.md).** These runs measured the engine of extents, which is deleted.
+
 # Stalls on a disk: the store, or the device?
 
 *4 January 2027.*

@@ -1,6 +1,6 @@
-# Earlier audits
+**Superseded by [the checks of the promises](promise-checks.md).** These runs of the audit are from before commit d397aac3.
 
-These runs of the audit are from before commit d397aac3. [The checks of the promises](promise-checks.md) has the others.
+# Earlier audits
 
 ## After 4 January
 

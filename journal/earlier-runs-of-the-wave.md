@@ -1,6 +1,6 @@
-# Earlier runs of the reboot wave
+**Superseded by [the benchmarks](../docs/benchmarks.md).** These runs are from before commit d397aac3.
 
-*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+# Earlier runs of the reboot wave
 
 Every run from before [the latest](runs-of-the-wave.md), the worse ones too. In none did an operation fail or a read return a wrong byte.
 

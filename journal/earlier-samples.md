@@ -1,3 +1,5 @@
+**Superseded by [the simulator's page](../docs/simulator.md).** That page has the latest sample.
+
 # The simulator's earlier samples
 
 *Moved here from [the simulator's page](simulator-in-detail.md#a-million-seeds), which keeps the latest sample. The words are those of the time.*

@@ -1,6 +1,6 @@
-# Excluding an absent replica's orphan writes
+**Superseded by [levelling](levelling.md).** A slot now does without an absent drive for all its disks at once.
 
-[Levelling](levelling.md) has replaced this mechanism.
+# Excluding an absent replica's orphan writes
 
 A dead gateway may have left a write on replica C alone. While C is away, a read of A and B must make sure that this write never shows later. It used to do so block by block, by writing
 what it returned under a new stamp. That copied everything that guests read. An *exclusion* does it once for the whole disk.

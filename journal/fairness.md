@@ -1,6 +1,6 @@
-# A quiet disk beside a busy one
+**Superseded in part by [who goes first](who-goes-first.md).** The drives now decide, and only the weights, the slices and the limits are left of this design.
 
-This is the design of d397aac3. [The drives now decide](who-goes-first.md), and only the weights, the slices and the limits are left of it.
+# A quiet disk beside a busy one
 
 **The problem.** A disk that does one read at a time should keep its p99 within three times what it is alone, whatever
 its neighbour on the gateway does. Giving each connection an equal turn in the worker was not enough: beside 1 MiB reads

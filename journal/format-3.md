@@ -1,4 +1,4 @@
-Superseded in part by [format 4](format-4.md), which replaces `additions.rs` and the rule for whom a rise waits.
+**Superseded in part by [format 4](format-4.md).** It replaces `additions.rs`, and the rule for whom a rise waits.
 
 # Format 3
 

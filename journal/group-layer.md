@@ -1,3 +1,5 @@
+**Superseded in part by [voter recovery](voter-recovery.md), [the learner](learner.md) and [grantors](grantors.md).** A restarted voter follows other rules, a gateway runs no Raft, and the voters no longer grant the leases alone.
+
 # The group layer: seven seats, and seats that may have forgotten
 
 *4 January 2027. Counts of seeds are from `cargo test -p paddock-group`, with `SEEDS` set. Figures for real

@@ -1,6 +1,6 @@
-# Heartbeats on demand
+**Superseded in part by [revert checks](revert-checks.md).** From format 4 on, those take the place of most of these heartbeats.
 
-*From format 4 on, [a revert check](revert-checks.md) takes the place of most of these heartbeats.*
+# Heartbeats on demand
 
 ## The problem
 

@@ -1,3 +1,5 @@
+**Superseded in part by [a gateway's succession](gateway-succession.md).** Installing the package now replaces a running gateway.
+
 # Installing: six commands, and what a real systemd showed
 
 *4 January 2027.*

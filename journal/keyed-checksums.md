@@ -1,3 +1,5 @@
+**Superseded in part by [tags](tags.md).** A block's tag has taken the place of its checksum.
+
 # Keyed checksums and digests
 
 ## The problem

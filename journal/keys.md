@@ -1,3 +1,5 @@
+**Superseded in part by [one writer](one-writer.md).** Keys remain, but a gateway no longer guesses whether a program is a proxy.
+
 # Keys
 
 How does a disk know its client, when NBD does not say who that is?

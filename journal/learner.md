@@ -1,3 +1,5 @@
+**Superseded in part by [excerpts](excerpts.md).** A gateway that runs without a node no longer follows the whole log.
+
 # The learner, apart from the voter
 
 *5 January 2027.*

@@ -1,3 +1,5 @@
+**Superseded by [the page store](page-store.md).** Both engines that this entry compares are deleted.
+
 # A log, or a journal with extents
 
 **The problem.** [The store](store.md) writes a small block twice: to the journal, and later to its place. On a real disk

@@ -1,3 +1,5 @@
+**Superseded in part by [the fill](fill.md) and [marks](marks.md).** Replicas still compare digests, but a drive that has lost its seat returns by a fill, and damage no longer destroys older data.
+
 # The merge: copying only what was missed
 
 **Problem.** After a four-minute reboot a node of the target cluster has missed about 90,000 blocks of 4 KiB, scattered over

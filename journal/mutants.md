@@ -1,3 +1,5 @@
+**Superseded in part by [the long checks](long-checks.md).** That entry has a later run of all mutants.
+
 # The mutants that survived
 
 [The mutants](../docs/simulator.md#mutants) were applied one at a time, in the test profile, and each one's own story was run. No seeds were run. There were two runs.

@@ -1,3 +1,5 @@
+**Superseded by [the page store](page-store.md).** Notes belonged to the engine of extents, which is deleted.
+
 # Notes instead of table pages, and a checkpoint that does not hurry
 
 *4 January 2027.*

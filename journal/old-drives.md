@@ -1,8 +1,8 @@
+**Superseded by [seats](seats.md) and [the rejoin rule](../docs/design.md#the-rejoin-rule).** The rule below waited only on evidence, which [can always be missing](bugs/one-old-drive-gives-a-stale-read.md).
+
 # Old drives: when to wait for one that cannot be checked
 
 *4 January 2027. It changes R10. The stories are in `tools/sim/tests/stories/old_drives`.*
-
-**This rule has been replaced:** it waited only on evidence, which [can always be missing](bugs/one-old-drive-gives-a-stale-read.md).
 
 ## The problem
 

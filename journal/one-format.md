@@ -1,3 +1,5 @@
+**Superseded by [format 3](format-3.md) and [format 4](format-4.md).** The gate is now tested between real formats.
+
 # One format, and a gate that is still tested
 
 Before anything was released, the code served four cluster formats and three store formats. The state had a tail for

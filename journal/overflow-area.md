@@ -1,3 +1,5 @@
+**Superseded by [the page store](page-store.md).** That store uses only pages which the file system has already granted.
+
 # The overflow area
 
 **Problem.** A write that got `ENOSPC` truncated a ballast file and tried again. A program that kept filling the file system took what was freed, so the node

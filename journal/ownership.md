@@ -1,3 +1,5 @@
+**Superseded by [keys](keys.md), and then by [one writer](one-writer.md).** A disk now knows its client, and no longer only a host.
+
 # Ownership: a disk belongs to a host, and the state lists its clients
 
 *4 January 2027.* This replaces what [attaching.md](attaching.md) says about gateways that are reported gone, and about

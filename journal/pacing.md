@@ -1,6 +1,6 @@
-# Pacing recovery without a ceiling
+**Superseded in part by [who goes first](who-goes-first.md).** The window below has given way to one that all parts share. The rests remain.
 
-The window described here has since given way to [the one that all parts share](who-goes-first.md). The rests remain.
+# Pacing recovery without a ceiling
 
 A fill was held to 96 MiB/s beside guests, and a catch-up to 192, whatever the hardware could do. We tried three pacers, each in a commit of its own.
 

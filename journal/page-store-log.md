@@ -1,3 +1,5 @@
+**Superseded in part by [one durable write for a commit](one-write-for-a-commit.md).** An encrypted store protects its last commits by parity, and waits for no seal.
+
 # The page store's log
 
 ## The problem

@@ -1,3 +1,5 @@
+**Superseded in part by [tokens for its VMs](bugs/proxmox-woke-a-vm-on-a-changed-disk.md).** VMs no longer open plain names.
+
 # The Proxmox plugin
 
 ## The problem

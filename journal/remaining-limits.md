@@ -1,3 +1,5 @@
+**Superseded in part by [the page store](page-store.md).** The overflow area is gone.
+
 # Remaining limits
 
 **Problem.** After the work on [hostile gateways](hostile-gateways.md) and [space](counting-space.md), the documents still listed several ways in which one

@@ -1,3 +1,5 @@
+**Superseded in part by [one writer](one-writer.md) and [a full cluster](full-cluster.md).** The quorums hold, but nobody knocks to open a disk, and a write secures its space first.
+
 # The replication protocol
 
 **Problem.** Serve a disk while one of three holders stops, dies, hangs or limps, with no pause that a guest notices.

@@ -1,3 +1,5 @@
+**Superseded in part by [revert checks](revert-checks.md).** From format 4 on, a read waits for such a check in place of a heartbeat.
+
 # Revisions
 
 ## The problem

@@ -1,6 +1,6 @@
-# Scale: 600 nodes and 40,000 disks
+**Superseded by [the benchmarks](../docs/benchmarks.md).** These runs are from before commit d397aac3.
 
-*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+# Scale: 600 nodes and 40,000 disks
 
 Paddock is designed for 600 nodes in 20 zones, with 40,000 disks of 50 GB and 250,000 operations a second. This page says
 what was measured at that size, what missed its goal, and, [apart](#extrapolated), what is only worked out.

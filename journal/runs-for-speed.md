@@ -1,6 +1,6 @@
-# Speed
+**Superseded by [the benchmarks](../docs/benchmarks.md).** These runs are from before commit d397aac3.
 
-*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+# Speed
 
 Paddock's default build, with checksums and TLS, against Ceph 16.2 through qemu-nbd, with neither encryption nor
 authentication. The floor is nbdkit on plain files: one copy, no network, no checksums. All ran back to back on one 32-core

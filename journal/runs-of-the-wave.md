@@ -1,6 +1,6 @@
-# A reboot wave, measured
+**Superseded by [the benchmarks](../docs/benchmarks.md).** These runs are from before commit d397aac3.
 
-*These runs of clusters are from before commit d397aac3. [The benchmarks](../docs/benchmarks.md) have the latest figures.*
+# A reboot wave, measured
 
 What guests see while a zone of storage nodes goes away and comes back, catching up included.
 [Benchmarks](../docs/benchmarks.md) explains the load and each figure. Every answer was checked, and in no run on this page did

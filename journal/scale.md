@@ -1,3 +1,5 @@
+**Superseded in part by [six hundred nodes](six-hundred-nodes.md).** These runs are from before replication and the store were rebuilt.
+
 # What broke at 600 nodes
 
 *4 January 2027. Figures are from `paddock bench month` with short absences, one run each, on a 32-core machine that

@@ -1,3 +1,5 @@
+**Superseded in part by [coalescing](coalescing.md), [tags](tags.md) and [one check](one-check.md).** Each drive now merges layers by itself, and a reconciliation compares versions in place of data.
+
 # Sealed layers
 
 **Problem.** A script with nothing but a hypervisor's credential rewrote a snapshot, and a clone of it on another host. It waited

@@ -1,3 +1,5 @@
+**Superseded by [the page store](page-store.md).** Shadows belonged to the engine of extents, which is deleted.
+
 # Shadows: a large overwrite is written once
 
 *4 January 2027.*

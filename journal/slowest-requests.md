@@ -1,3 +1,5 @@
+**Superseded in part by [pacing recovery](pacing.md).** Moves no longer have a fixed highest rate.
+
 # What makes the slowest requests
 
 The goal: through any fault in a reboot wave, at half of the peak load, no stall over 100 ms and a p99.9 within twice the

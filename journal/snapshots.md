@@ -1,3 +1,5 @@
+**Superseded in part by [coalescing](coalescing.md) and [revisions](revisions.md).** Each drive now frees a removed snapshot's space by itself, with no epoch.
+
 # Snapshots, clones and migration
 
 **Problem.** Snapshots must be instant, of a disk in use, and must give their space back when deleted, without any new

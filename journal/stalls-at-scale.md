@@ -1,3 +1,5 @@
+**Superseded in part by [six hundred nodes](six-hundred-nodes.md).** These runs are from before replication and the store were rebuilt.
+
 # Half a second in a wave, and 41 s to catch up
 
 *4 January 2027, after [the first runs at 600 nodes](scale.md). Unless it says otherwise a figure is from one run of

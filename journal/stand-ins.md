@@ -1,3 +1,5 @@
+**Superseded in part by [stand-ins for every absence](unplanned-stand-ins.md).** A stand-in no longer needs a reservation.
+
 # Stand-ins: one more failure during a wave
 
 ## The problem

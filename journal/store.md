@@ -1,3 +1,5 @@
+**Superseded by [the page store](page-store.md).** The engine of extents that this entry describes is deleted.
+
 # The store: a journal, extents written in place, and what rot may cost
 
 *4 January 2027. Figures are from `cargo run --release -p paddock-device --example measure`: the store

@@ -1,6 +1,6 @@
-# Test tiers
+**Superseded in part by [CI's stages, side by side](ci-in-parallel.md).** That entry changes the cores which are reserved for each kind of test.
 
-[CI's stages, side by side](ci-in-parallel.md) supersedes the cores that this entry reserves.
+# Test tiers
 
 ## The problem
 

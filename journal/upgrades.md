@@ -1,3 +1,5 @@
+**Superseded in part by [format 4](format-4.md).** The state now grows in another way, and a rise waits for other hosts.
+
 # Upgrades: one number in the state, raised by heartbeats
 
 *4 January 2027.*

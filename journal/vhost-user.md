@@ -1,6 +1,6 @@
-# vhost-user-blk
+**Superseded in part by [answering out of order](answers-out-of-order.md).** A queue no longer answers its requests in order.
 
-**Superseded in one point:** queues now [answer out of order](answers-out-of-order.md).
+# vhost-user-blk
 
 **The problem.** Over NBD every request crosses QEMU and a socket, and QEMU keeps only 16 in flight.
 

@@ -1,3 +1,5 @@
+**Superseded in part by [a gateway's threads](gateway-threads.md#polling).** The rule for when a thread polls has changed.
+
 # Wake-ups: polling, lingering, and whom a read asks
 
 A lone read took 285 µs, of which the work is a small part. The rest is four wake-ups in a row: the gateway, a node, the

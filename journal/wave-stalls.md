@@ -1,6 +1,6 @@
-# What guests waited for during a wave
+**Superseded in part by [heartbeats on demand](heartbeats-on-demand.md) and [bounded dials](bounded-dials.md).** Those replace the allowance of heartbeats and the rates of dials.
 
-The allowance of heartbeats and the rates of dials below are superseded by [heartbeats on demand](heartbeats-on-demand.md) and [bounded dials](bounded-dials.md).
+# What guests waited for during a wave
 
 With stand-ins, a wave among 30 nodes stalled guests for 88 to 229 ms, against 11 to 38 before. [The first cause](stand-ins.md#writes-made-the-first-pass-break-its-pace) left 70 to 210.
 

@@ -1,3 +1,5 @@
+**Superseded in part by [every disk's figures](disk-figures.md) and [a disk's last day](a-disk-s-last-day.md).** Every disk now has figures and a page, where only the busiest had a rate.
+
 # The web page: a pass in a link, and figures that ride on heartbeats
 
 *4 January 2027. Figures are from a development build on a shared 32-core machine that was very busy.*

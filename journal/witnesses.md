@@ -1,6 +1,6 @@
-# Witnesses: being sure of another seat's disk
+**Superseded by [voter recovery](voter-recovery.md).** That entry says why attestation was removed.
 
-Attestation has since been removed: [voter-recovery.md](voter-recovery.md) says why.
+# Witnesses: being sure of another seat's disk
 
 *4 January 2027. It changes R3, and sharpens R2 and R10. Tests named here are in `core/group/tests`.*
 
