@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 [changed-tests/](../changed-tests) lists the tests that were changed after they failed, with their reviews.
-What is open, or remains of a fix, is also [a known issue](../../docs/known-issues.md). [Some suspected bugs](limits-that-break-no-promise.md) break no promise.
+What is open in the product, or remains of a fix, is also [a known issue](../../docs/known-issues.md). That page is current, while a file here tells how things stood then. [Some suspected bugs](limits-that-break-no-promise.md) break no promise.
 
 ## Open
 
@@ -24,6 +24,13 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Open in part
 
+- [A new key lifted an admin's limit](new-key-lifts-an-admin-s-limit.md)
+- [A node of 0.2.0 that returned after the format's rise raised a false alarm, or never stopped](old-node-returns-after-the-rise.md)
+- [A gateway with tens of thousands of disks got no excerpt](large-excerpt-is-never-sent.md)
+- [No link formed over a round trip of 400 ms](no-link-over-a-long-round-trip.md)
+- [A credential whose serial the log had never seen could escape its revocation](unused-credential-escapes-revocation.md)
+- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
+- [`disk unmap` waited for another project's device](unmap-waits-for-another-device.md)
 - [Any token that had been used let a saved guest in](any-used-token-let-a-saved-guest-in.md)
 - [Three ways in which a backup store held less than it seemed to](backups-build-on-rot.md)
 - [A clone whose bound an earlier release had lost showed its origin's later data](clone-without-a-bound-shows-later-data.md)
@@ -54,24 +61,14 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A bit that flipped between two checks reached the guest](flipped-bit-reaches-the-guest.md)
 - [A killed import can leave an empty disk, and a killed diff a larger one](killed-copy-leaves-traces.md)
 - [A read waited for ever for space, beside a lost seat that was never levelled again](lost-seat-is-never-levelled-again.md)
-- [Fifteen mutants survived](mutants-survive.md)
 - [A named client that resumes at another gateway revokes its own name](name-that-moves-revokes-itself.md)
 - [Beyond twelve nodes, status and maintenance could miss a broken link](probes-miss-a-link.md)
 - [The Proxmox plugin failed at starts, restarts and shutdowns](proxmox-calls-in-another-order.md)
-- [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
-- [Until the format has risen to 3, the losses whose cures need it remain](cures-wait-for-format-3.md)
-- [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
 - [A VM that had lost its disk got it back by migrating](replaced-guest-migrates-back-in.md)
-- [A guest came back to a later disk or snapshot of the same name](saved-guest-gets-a-namesake.md)
-- [Clients that had lost nothing counted as replaced guests](innocent-guests-count-as-replaced.md)
 - [A revoked admin kept the proof for `force-quorum`](revoked-admin-keeps-the-node-proof.md)
 - [The seeds excused more than the fault model does](seeds-excuse-too-much.md)
 - [A fill behind a silent link kept another drive from being filled](silent-link-holds-up-a-fill.md)
 - [Guests stalled for seconds in a wave, and after two drives had died](stalls-of-seconds.md)
-- [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
-- [Two histories met, and nobody was told](two-histories-ignore-each-other.md)
-- [Two unrelated runs of fio wrote one disk](two-runs-of-fio-write-one-disk.md)
-- [A proxy that had accepted no connection, or that another user ran, passed for its VMs](unseen-proxy-passes-for-its-guests.md)
 - [`upgrade --without` vouched for a node that had been restored](upgrade-vouches-for-a-restored-node.md)
 - [A disk vanished after a forced quorum with no sign, and its blocks were deleted](vanished-disk-leaves-no-sign.md)
 - [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
@@ -84,15 +81,10 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [A disk's last writes left no trace if they were many, or its token was removed at once](last-writes-leave-no-trace.md)
-- [A clone showed its origin's writes from after the clone was made](clone-shows-writes-from-after-it-was-made.md)
 - [After three short stalls, status could miss a disk's lost block](stalls-crowd-out-the-floors-for-status.md)
 - [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
-- [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
-- [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
-- [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
-- [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
@@ -104,8 +96,21 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Cured by later designs
 
-These files still tell of an open case, whose test now passes.
+These files still tell of an open case, which a later design has cured.
 
+- [A clone showed its origin's writes from after the clone was made](clone-shows-writes-from-after-it-was-made.md)
+- [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
+- [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
+- [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
+- [Two histories met, and nobody was told](two-histories-ignore-each-other.md)
+- [A guest came back to a later disk or snapshot of the same name](saved-guest-gets-a-namesake.md)
+- [Clients that had lost nothing counted as replaced guests](innocent-guests-count-as-replaced.md)
+- [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
+- [A proxy that had accepted no connection, or that another user ran, passed for its VMs](unseen-proxy-passes-for-its-guests.md)
+- [A readmission let a replaced VM write again](readmission-lets-a-replaced-guest-in.md)
+- [Two unrelated runs of fio wrote one disk](two-runs-of-fio-write-one-disk.md)
+- [Until the format has risen to 3, the losses whose cures need it remain](cures-wait-for-format-3.md)
+- [After `force-quorum`, a VM reconnected to another disk](guest-reconnects-to-another-disk.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
 - [The loans of many coalesces can take all of a store's reserve](loans-of-many-coalesces-have-no-bound.md)
 - [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
@@ -124,6 +129,8 @@ These files still tell of an open case, whose test now passes.
 
 ## Fixed
 
+- [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
+- [Fifteen mutants survived](mutants-survive.md)
 - [The Proxmox plugin let a second guest start on a disk in use](proxmox-starts-a-second-guest.md)
 - [A project could lift an operator's limits, and store far more than its quota](project-escapes-its-limits-and-quota.md)
 - [A request that is repeated long afterwards can take effect twice](forgotten-request-takes-effect-twice.md)
@@ -166,7 +173,6 @@ These files still tell of an open case, whose test now passes.
 - [An NBD connection over TLS 1.2 ended after 16 million records](tls-1-2-connection-ended.md)
 - [`top` omitted the heaviest disk, and status called waiting disks served](top-and-status-miss-what-guests-feel.md)
 - [UEFI could not load a boot file of over 32 MiB over vhost-user-blk](uefi-could-not-load-a-large-file.md)
-- [`disk unmap` waited for another project's device](unmap-waits-for-another-device.md)
 - [A log that nobody read stopped guests](unread-log-stopped-guests.md)
 - [In a full cluster, writes waited for a zone that was just as full](write-waits-for-a-full-absent-replica.md)
 - [A disk's used bytes were too low during a catch-up](used-bytes-are-too-low.md)
@@ -191,7 +197,6 @@ These files still tell of an open case, whose test now passes.
 - [Under a long lease, commands that wait for a fence failed beside a silent node](long-lease-outlasts-a-command.md)
 - [A disk that grew during a restore got a wrong checksum](growth-during-a-restore-spoils-its-checksum.md)
 - [A copy panicked if its gateway had stopped](copy-panics-when-its-gateway-stops.md)
-- [A new key lifted an admin's limit](new-key-lifts-an-admin-s-limit.md)
 - [The hold on the format lapses with its one node](hold-on-the-format-lapses.md)
 - [A forced copy of a cluster stopped the original](forced-copy-stops-the-original.md)
 - [Two zones were shut down cleanly, and the one that returned needed `force-quorum`](clean-shutdown-leaves-seven-voters.md)
@@ -252,7 +257,6 @@ These files still tell of an open case, whose test now passes.
 - [The upgrade forgets a client that the old gateway could not see](upgrade-forgets-an-unseen-client.md)
 - [With one replica full and one away, a write gets ENOSPC although the absent one has space](write-fails-while-a-replica-with-space-is-away.md)
 - [A rebuilt host was emptied and exited, for the removal of the host before it](removal-outlives-its-host.md)
-- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
 - [A rebuild replaced a write that it had acknowledged by the stamp of a corrupt orphan](rebuild-copies-a-corrupt-orphan.md)
@@ -547,7 +551,6 @@ These files still tell of an open case, whose test now passes.
 - [A voter lost an unreadable event log if it crashed while setting the file aside](unreadable-event-log-is-lost-in-a-crash.md)
 - [A table page that could not be read for a while was given up](unreadable-table-page-is-given-up.md)
 - [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
-- [A credential whose serial the log had never seen could escape its revocation](unused-credential-escapes-revocation.md)
 - [A coalesce stalled in a full cluster while half of the reserve was gone](used-reserve-stalls-a-coalesce.md)
 - [`paddock verify` waited for ever for the last requests of a scan](verify-waits-for-ever.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
@@ -566,8 +569,6 @@ These files still tell of an open case, whose test now passes.
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
-- [No link formed over a round trip of 400 ms](no-link-over-a-long-round-trip.md)
-- [A gateway with tens of thousands of disks got no excerpt](large-excerpt-is-never-sent.md)
 - [The clock guard was off on ARM, and once its clock could not be read](clock-guard-fails-open.md)
 - [New writes were acknowledged and dropped after old voters had undone an attachment](writes-lose-to-an-undone-attachment.md)
 - [A voter that had missed a change of voters believed nobody](returning-voter-believes-nobody.md)
@@ -578,5 +579,4 @@ These files still tell of an open case, whose test now passes.
 - [A dead gateway's disk was not called unclean](dead-gateway-s-disk-is-not-called-unclean.md)
 - [`wait` hung on a rebooted node's reservation](wait-hangs-on-a-rebooted-node-s-reservation.md)
 - [The runbook for drives that are set aside zeroed parts of other disks](set-aside-drives-are-given-up.md)
-- [A node of 0.2.0 that returned after the format's rise raised a false alarm, or never stopped](old-node-returns-after-the-rise.md)
 - [Two runbooks ended in a refusal on a node with several drives](no-new-data-folder-for-several-drives.md)

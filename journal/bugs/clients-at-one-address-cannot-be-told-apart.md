@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md), but for [two clients with one token](two-machines-wrote-with-one-token.md).** What this file leaves open is no longer so.
+
 # Clients that give no name cannot be told apart at one address, or behind one proxy
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded in part by [a guessed bound](clone-without-a-bound-shows-later-data.md).** What this file leaves open now gives `EIO`, unless an earlier release accepted the loss.
+
 # A clone showed its origin's writes from after the clone was made
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [format 4](../format-4.md#the-wait-for-the-rise), which serves no disk before format 3.** What this file leaves open is no longer so.
+
 Superseded by [format 4](../format-4.md).
 
 # Until the format has risen to 3, the losses whose cures need it remain (open)

@@ -1,3 +1,5 @@
+**Superseded by [levelling](../levelling.md).** What this file leaves open is no longer so.
+
 # An exclusion that never ends holds up the drain of a node with a lost block
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [lost changes](../lost-changes.md) and [one writer](../one-writer.md#forced-quorums).** What this file leaves open is no longer so.
+
 # After `force-quorum`, a VM reconnected to another disk
 
 ## How it showed

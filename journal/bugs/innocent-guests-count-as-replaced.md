@@ -1,3 +1,5 @@
+**Superseded by [one writer](../one-writer.md).** What this file leaves open is no longer so.
+
 # Clients that had lost nothing counted as replaced guests
 
 ## How it showed

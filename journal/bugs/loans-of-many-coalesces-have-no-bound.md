@@ -1,3 +1,5 @@
+**Superseded by [coalescing](../coalescing.md).** What this file leaves open is no longer so.
+
 # The loans of many coalesces can take all of a store's reserve (open)
 
 ## How it showed

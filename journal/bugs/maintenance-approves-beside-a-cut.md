@@ -1,3 +1,5 @@
+**Superseded by [culprits](../culprits.md).** What this file leaves open is no longer so.
+
 # `maintenance begin` approved a stop beside a partial partition that no write had shown
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # A migration outlived its VM, and later let a second VM take the disk
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # A reader that had named itself got another snapshot after its proxy restarted
 
 ## How it showed

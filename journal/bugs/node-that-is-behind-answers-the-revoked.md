@@ -1,3 +1,5 @@
+**Superseded by [admins without a quorum](../admins-without-a-quorum.md).** What this file leaves open is no longer so.
+
 # A node that is behind lets a revoked admin use what needs no quorum
 
 ## How it showed

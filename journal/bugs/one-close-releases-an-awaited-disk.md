@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # One close released the disk of a VM that had another connection to come back
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [culprits](../culprits.md).** What this file leaves open is no longer so.
+
 # One broken link keeps a snapshot pending, if the disk's gateway has died
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [coalescing](../coalescing.md).** What this file leaves open is no longer so.
+
 # In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [one writer](../one-writer.md).** What this file leaves open is no longer so.
+
 # Ordinary proxies were not recognised, so that their restart let a VM's disk change under it
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [levelling](../levelling.md).** What this file leaves open is no longer so.
+
 # A read beneath an excluded replica's orphan write waits for a hung third replica
 
 ## How it showed

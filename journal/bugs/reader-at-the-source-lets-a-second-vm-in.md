@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # A reader at a migration's source let a second VM write under the moved guest
 
 ## How it showed

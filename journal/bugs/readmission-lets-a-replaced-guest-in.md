@@ -1,3 +1,5 @@
+**Superseded by [one writer](../one-writer.md).** What this file leaves open is no longer so.
+
 # A readmission let a replaced VM write again
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [tags](../tags.md).** What this file leaves open is no longer so.
+
 # A repair hid other data from a reconciliation, and the snapshot then read two ways
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # A replaced VM wrote again once its host had joined under another name
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [keys](../keys.md).** What this file leaves open is no longer so.
+
 # A replaced VM that had named itself wrote again through another gateway
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [one writer](../one-writer.md).** What this file leaves open is no longer so.
+
 # A guest came back to a later disk or snapshot of the same name
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [the page store](../page-store.md).** What this file leaves open is no longer so.
+
 # On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB
 
 ## How it showed

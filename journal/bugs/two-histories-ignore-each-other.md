@@ -1,3 +1,5 @@
+**Superseded by [the address rule](../address-rule.md).** What this file leaves open is no longer so.
+
 Partly superseded by [the address rule](../address-rule.md), under which one witness stops a history.
 
 # Two histories met, and nobody was told

@@ -1,3 +1,5 @@
+**Superseded by [format 4](../format-4.md#the-wait-for-the-rise), which serves no disk before format 3.** What this file leaves open is no longer so.
+
 # Two unrelated runs of fio wrote one disk
 
 ## How it showed

@@ -1,3 +1,5 @@
+**Superseded by [one writer](../one-writer.md).** What this file leaves open is no longer so.
+
 # A proxy that had accepted no connection, or that another user ran, passed for its VMs
 
 ## How it showed

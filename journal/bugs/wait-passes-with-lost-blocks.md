@@ -1,3 +1,5 @@
+**Superseded by [marks](../marks.md).** What this file leaves open is no longer so.
+
 # `wait` succeeds while a block has no good copy
 
 ## How it showed
