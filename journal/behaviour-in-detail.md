@@ -1,3 +1,5 @@
+Superseded by [the manual](../docs/README.md), whose pages now have the cases that an operator can meet. Some cases below no longer hold.
+
 # Behaviour in detail
 
 The manual had grown to 29,000 words, since each feature's page listed every case that its tests cover. A reader who followed a guide met the rare cases before the next step.

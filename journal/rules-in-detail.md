@@ -1,3 +1,5 @@
+Superseded by [the rules' fine points](../docs/rules.md). This text is from before grantors, stand-ins for every absence, and commits with parity.
+
 # The rules in detail
 
 [The design](../docs/design.md) had grown to nearly 10,000 words, since each fix added its case, and a newcomer could no longer follow it. It now gives each rule, its reason and an example.

@@ -1,3 +1,5 @@
+Superseded by [the manual's page on security](../docs/security.md), which has the bounds and limits that still hold.
+
 # Security in detail
 
 [The manual](../docs/security.md) says what an operator must know. These are the bounds, mechanisms and tests that it leaves out, as they stood when it was cut.

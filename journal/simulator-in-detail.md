@@ -1,3 +1,5 @@
+Superseded by [the manual's page on the simulator](../docs/simulator.md), and by `cargo sim --help`, which lists the features and aims.
+
 # The simulator in detail
 
 [The manual](../docs/simulator.md) says how to run the simulator. These are its faults, features, aims, trials and excuses, as they stood when that page was cut.
