@@ -58,6 +58,24 @@ The verdicts are from an independent review, and are model-labelled.
 | V60 | Its exception grew. A disk that was never attached was open to all gateways if "an operator made" it, and now is if it "is not private". | [A project's disks from before format 3](bugs/project-s-disk-is-open-to-every-gateway.md) are open too, which the list had left out. The program's rule has not changed. | **Weaker** than at `f308db97`. Stronger than in 0.2.0, which excepted every such disk. |
 | V60 | A node that is behind no longer misses a detachment, but one "can miss a take-over". | [A detachment now waits for every node](bugs/node-that-is-behind-serves-a-detached-disk.md), and a take-over does not. | Stronger. The known issue is wider than this clause: it also names an eviction, a token's removal and a distrust. |
 
+### Twelve that this page had missed
+
+A review at `5d420f22` compared the manual with that of release 0.2.0, `81fcd6f6`. No promise's own words had changed, but the limits of twelve had grown, besides V60's. The list now has them. The verdicts are model-labelled, and all are **weaker**.
+V95 and V100 are the outside check's numbers for when a disk is free, and for the details of a migration. The list has them under V35 and V38.
+
+| Id | What was weaker in 0.3.0 than in 0.2.0 | In 0.4.0 |
+| --- | --- | --- |
+| V6, V17 | A writer behind a proxy is hung up on after each snapshot. Beyond 32,768 floors, sound blocks give `EIO`. | Both remain. The first now goes for every program that is not listed. |
+| V15 | Status does not name a block that fails for a floor or a bound. | Narrower. Status misses such a block only if no writer has met it, after some roll-backs, or beside the disk's first. |
+| V22, V27 | The table of waits by design had grown. Two silent replicas hold up every epoch for a lease. Two stopped ones can hold up a disk's snapshots, migration and release. | Both remain. |
+| V30, V84 | A node also restarts if its clock falls a second behind, as when its virtual machine is paused. | It remains. |
+| V38, V100 | A migration can need `--from`. A rightful saved VM can need `readmit --force`. | The first remains. A saved VM now needs its token, or `disk admit`. |
+| V42 | Undoing a killed restore can take the grace period. | It remains. |
+| V44 | Guest memory in an ordinary file is refused. | It remains. |
+| V95 | A program that is not listed, and ends without `NBD_CMD_DISC`, keeps its disk for the hold. A closed disk can stay in use for a lease, and not just for milliseconds. | Both remain. |
+
+The same review found that the list excepted less than the known issues admitted: three cases of V3, and saved VMs for V36. The list now names those too.
+
 ## Since `5d420f22`
 
 The first three verdicts are their authors'. An independent review compared the list with the manual and the changelog, agreed with those, and added the others. All are model-labelled.
@@ -74,7 +92,7 @@ The first three verdicts are their authors'. An independent review compared the 
 | V26 | A gateway can be replaced with no hang-up, and one that hangs is replaced. A new exception: a keeper that hangs keeps a port on TCP. | [The keeper holds the listeners](gateway-succession.md). | Stronger, but **weaker** by that exception. |
 | V28 | A new exception: a node can be reported gone while grantors that lack that entry still renew its lease. | The report counts only [once they have settled it](grantors.md#the-rules). | **Weaker** in words. A running node that is a second late also loses its seats for a time, though it is not reported gone. |
 | V34 | Stand-ins fill a drive to 95%, and no longer to 90%. Other moves stop at 90%, as before. | A nearly full cluster had no stand-ins. | **Weaker:** guests keep under 2% of such a drive, where they kept 7%. |
-| V36 | Its exception is gone. | `readmit --force` no longer lets a client back in, and only listed programs may use a plain name. | Stronger. [The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) still name cases over TCP and behind proxies. |
+| V36 | Its exception for `readmit --force` and for unrecognised proxies is gone. | `readmit --force` no longer lets a client back in, and only listed programs may use a plain name. | Stronger. [The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) still name cases over TCP and behind proxies. |
 | V37, V81 | A take-over, an eviction and the end of a token hold once most grantors have heard of them. | Those grant the leases. | **Weaker:** a majority of the voters used to be enough. The command says if it is not done. |
 | V38 | Two machines cannot migrate a VM between them through one gateway over TCP. Over TCP, a key migrates back to a host only after an orderly close there. | [Both machines wrote](bugs/two-machines-wrote-with-one-token.md). | **Weaker** by two refusals, which replace wrong answers. |
 | V54 | A new exception: `force-quorum` raises the format despite `hold_format`, and a node's hold lapses with its grace period. | The rules for a forced quorum need format 4. | **Weaker.** Either can close the way back. |
@@ -84,3 +102,37 @@ The first three verdicts are their authors'. An independent review compared the 
 | V65 | It covers every absence, from a few seconds after its start until the grace period ends. | [Stand-ins for every absence](unplanned-stand-ins.md). | Stronger. |
 | V81 | A token serves one process, from one address, at a time. | Two clients with one token both wrote. | Stronger for the data. A second process on the host is now refused. |
 | V86 | After a forced quorum, an old clone's doubtful blocks need `--take-doubtful`. | They could have been the origin's later data. | Stronger for the data, and one more step. |
+
+### The last review before 0.4.0
+
+A further independent review compared the list with the manual, the changelog and the known issues of both releases. The verdicts are model-labelled. The words of V1 to V11 are still unchanged.
+These limits have grown since `5d420f22` too:
+
+| Id | Change | Why | Verdict |
+| --- | --- | --- | --- |
+| V6, V17 | Every program that is not listed is hung up on at its first write after a snapshot. Only a suspected proxy was. | [A gateway no longer guesses](one-writer.md) what is a proxy. | **Weaker** for a script that cannot reconnect, until its program is listed. |
+| V22 | A stream of large requests all but stops for a second or two when its nearest zone stops, and the others are over 10 ms away. | [The window of a link](bugs/link-window-slowed-guests-on-empty-links.md#what-remains) takes the distance for a queue. | **Weaker.** |
+| V22, V25 | The loss of the voting pool stalls the guests of every pool. | All grantors are in one pool. | A limit of a new feature. A cluster with one pool is as before. |
+| V31 | A store's file may take three times its data more, within its capacity and a sixty-fourth of the file system's spare room. | Writes share requests only where free space is in long runs. | **Weaker** by design, for whatever shares that file system. |
+| V35 | Only listed programs may use a disk's plain name. Once the hold is over, a client that only reads also ends an absent client's claim. | The five rules of one writer. | **Weaker** by those two refusals, which replace wrong answers. |
+| V38 | A saved VM needs the token that it ran with, or `disk admit`, even if nobody has had its disk since. | A gateway cannot tell a rightful saved guest from a replaced one. | **Weaker** for a saved VM without a token. Stronger for the data. |
+| V42 | A full backup of 0.3.0 is restored as a private disk. Release 0.3.0 cannot import one of 0.4.0. | A backup now says who may open its disk. | **Weaker** by one step, and with no way back. |
+| V54 | Release 0.4.0 does not run beside 0.2.0, so that upgrade takes two rolls or one stop. | It serves no disk before format 3. | **Weaker.** |
+| V61 | A hostile gateway can have a disk marked as one that may have lost data, if it has or had that disk. | [Refusing its reports](signed-watermarks.md#what-remains) would hide real losses. | **Weaker.** No data changes. |
+| V65 | A stand-in that is 95% full stalls its slots' new writes while another replica is down. | It cannot be replaced until that replica is back. | As strong. In 0.3.0 it stopped at 90%. |
+| V67 | A drive that is removed just as `drive encrypt` has erased it can join again. | [An open bug](bugs/conversion-beside-other-commands.md#a-removed-drive-joined-again) of a new command. | **Weaker** for that command alone. |
+| V73 | The audit log leaves out the routine commands of backups and mirrors. | They would push all other commands out of the log. | **Weaker.** The log no longer shows that a backup has run. |
+| V82 | A keeper that does not run under systemd lets a migrating VM's disks pause, unless it has `--without-systemd`. A guest that may have wrong memory is kept from running. | A killed keeper closed QEMU's socket. | Stronger for the guest's memory, and **weaker** by that pause. |
+
+These exceptions are new in the list, but describe faults that were found since, or that the manual stated elsewhere. By reading, 0.3.0 had them too, or was worse:
+
+- V2 and V8: a gateway that is reverted with its memory.
+- V25: an NBD client that waits for the voters to reconnect.
+- V26: a gateway that is frozen as a whole.
+- V31: a snapshot that keeps its space after a roll-back to it.
+- V35 and V36: two unseen clients with one token.
+- V37: the take-over of a free disk.
+- V44: QEMU before 8.2 and a paused VM.
+- V52: a VM that starts just as its node is removed.
+
+V145 to V153 are new, for pools, backups, mirrors, encryption and the replacing of a gateway's process.

@@ -1,3 +1,5 @@
+**Superseded by [the promises](../docs/promises.md),** which have all of this that still holds. It describes release 0.3.0, where the voters granted the leases.
+
 # The promises in detail
 
 [The promises](../docs/promises.md) state their limits briefly. These are the conditions and timings behind them, as they stood when that page was cut.
