@@ -1,4 +1,69 @@
 # The outside checks before release 0.4.0
 
 This repeats [the outside check](checks-of-format-4.md), by a reviewer who wrote none of the code. It adds vhost-user-blk, backups and mirrors to what the check reaches.
-Its runs are still under way.
+**No read was wrong, and no acknowledged write was lost.** The builds were optimised without LTO, on a machine whose load was about 100 on 32 cores, so no time here is a benchmark.
+
+| Commit | Mode | Runs | Held | Requests | Over vhost-user-blk | Reads checked |
+| --- | --- | --- | --- | --- | --- | --- |
+| 72b8e10f | plain, all scenarios | 76 | 73 | 1,382,345 | 294,757 | 630,615 |
+| 72b8e10f | power, all scenarios | 23 | 22 | 635,908 | 111,841 | 249,418 |
+
+The table leaves out some forty trial runs from the porting of the check. Their failures are described below too.
+
+## An earlier run, which had no record
+
+The previous port of the check ran once more at 24dffd98, without its two scenarios of sixty nodes. 92 of 97 runs held, with no wrong read and no lost write in 1.6 million requests.
+Three failures were known issues. In one, `stale_epochs` took a refusal for a list of nodes, which was the check's own slip. In one, a guest stayed refused after a take-over (V23), which [is traced below](#the-guest-that-stayed-refused).
+These figures are from that run's summary. Its records are gone.
+
+## The new scenarios
+
+The last port was lost again, so this one was made anew from the check of 0.3.0. It has 76 scenarios, and 23 of them run a second time with every kill as a loss of power.
+
+| Subject | What is done | What must hold beside the history |
+| --- | --- | --- |
+| vhost-user-blk | Seven earlier scenarios run with guests on one to four virtqueues, with and without event indices. The guest is written from the specifications. It reconnects, sometimes drops its socket, and never repeats a request. | No request is answered twice, or left unanswered. |
+| Successions | A gateway is replaced under guests on both transports: alone, beside an operator, and among random faults. Its old process, its new one or both are killed. | An undisturbed one keeps each connection and generation. `wait` still means three copies. |
+| Pools | A pool dies for longer than the grace period, or fills. Clones cross pools, and are flattened among faults. | Each copy lies in its disk's pool or an origin's. The other pool's requests take under 2.5 s, and get no `ENOSPC`. |
+| Backups | `backup now` and restores run, and are killed, between an operator's roll-backs, renames and migrations. Two runners follow one policy, and are killed and paused among other faults. | A restored point is one moment within its command, or no older than its listed time. A group's points are of one moment. |
+| Mirrors | Two clusters fail at random, and their runners are killed and paused. The group moves by plan, is promoted by force, and the old source rejoins. Those commands are killed and repeated. | Each rehearsal and promotion is one moment of three disks, no older than the standby said. One history spans the planned move. The diverged snapshot has every write. |
+| Encryption | Drives get new keys among faults. | No copy that is counted lies in the clear. |
+| Two deaths, and no voters | As in [the last check](checks-of-pools-and-shorter-paths.md#the-new-scenarios). | The same. |
+
+That check's scenarios of full stand-ins, of revert checks and of floors across a succession were not made again.
+
+## The guest that stayed refused
+
+Twice before, a new guest was refused for 90 s after a take-over, and the disk was attached to the old host again. We had only inferred that the old guest first opened the disk after the take-over.
+
+A new scenario does that on purpose. A guest starts on a host that is cut off, and the disk is taken over. The answer names no barred host, since the disk was free. Once the cut heals, the old guest gets the disk, and a guest on the other host is refused.
+The control opens the disk before the cut. Its host is then barred, it is never served again, and the other host gets the disk.
+
+So the product does what [the guide](../docs/ownership.md#when-a-host-dies) says, and the disk has one writer throughout. The check's operator was wrong to expect more.
+The check now notes when each handshake ends, and whom each take-over bars. It excuses an old guest only if its host was not barred, and its handshake ended after the take-over. The records of the two earlier runs are gone, so for them this stays an inference.
+
+## What the product broke
+
+| Promise | Runs | What happened |
+| --- | --- | --- |
+| V17 | each with 64 connections | The gateway hung up on connections that overwrote each other. That is a known issue. |
+| V6, V7, V23 | power, with an empty or old drive | One drive was emptied, and another node lost power three seconds later. The cluster needed `force-quorum` and `accept-loss`, and guests got `EIO`. That is V6's exception. The command also called off a pending snapshot, which no page had said. [The promises](../docs/promises.md#7-a-bad-drive-tells-no-lies) now do. |
+| None, **new** | one with two backup runners | `backup list` showed a point as `unreadable` while a runner was deleting it. |
+
+## What the check itself got wrong
+
+No limit or seed has changed, and neither has the checker of histories, which still catches its 27 planted faults.
+
+- **Copies.** The check now decrypts each copy itself, with the node's key, and compares it with the digest that `inspect` prints. The last ports searched the possible contents for that digest.
+  After a kill, a small write can lie only in the store's ring, between headers. The first two attempts missed such copies, and the third missed one of a disk's first block. That ended eleven runs early.
+- **Two replicas away.** A write was acknowledged while two of its slot's first three nodes were stopped (V4). The epochs show that the first had got a stand-in before it stopped, so two replicas did run.
+  The scenario now asks for the slot's seats in each turn, and judges that turn's writes by those.
+- **A successor whose predecessor was killed** gave up some four seconds later, and the check took that for a crash (V30). It now starts the gateway again, as systemd would.
+- **The recorder leaked** every buffer, through libnbd's `Buffer`, and took up to 2.9 GiB.
+
+Five of the new tests were seen to fail on planted faults: a guest on vhost-user-blk that skips some writes, a restart in place of a succession, a restore of the wrong point, a forced promotion in place of a planned move, and the plain drives of 0.3.0.
+
+## Not reached
+
+[The list](../tools/audit/promise-list.md#what-the-outside-check-reaches) names the promises that the check does not reach. It has no mapped device, no real hypervisor, no lying gateway and no real power cut, and it cannot revert a process's memory.
+Its guests on vhost-user-blk migrate with idle queues, and without their memory. Its backups and mirrors use a folder, and not S3. Its clusters have at most 66 nodes.
