@@ -189,18 +189,18 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
 | **Moved out of the manual** | |
-| [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? |
-| [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? |
+| [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? *Superseded.* |
+| [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? *Superseded.* |
 | [The changes before format 1](changes-before-format-1.md) | What did the changelog say before commit d397aac3? |
-| [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? |
+| [The simulator in detail](simulator-in-detail.md) | Which features, aims and trials does it have? *Superseded.* |
 | [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? *Superseded.* |
 | [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? *Superseded.* |
 | [Separate machines](separate-machines.md) | What do real losses of power, and a real network, show? |
 | [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? *Superseded.* |
 | [Earlier audits](earlier-audits.md) | What did each run of the audit find? *Superseded.* |
-| [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? |
+| [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? *Superseded.* |
 | [What credentials can still do](powers-of-credentials.md) | Which powers of a limited or stolen credential break no promise, and which are open? |
-| [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? |
+| [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? *Superseded.* |
 | [Clients, drivers and the store](leads-about-clients-and-drivers.md) | What became of the leads that the tests of 0.2.0 left? |
 | [Voters, eras and upgrades](leads-about-voters.md) | What became of the open leads about the event log? |
 | [Waits](waits.md) | Where does Paddock wait by design, and which test shows each case? |
