@@ -14,9 +14,7 @@ use crate::format::{count, date, parse_time, seconds, size};
 #[command(after_help = "\
 Examples:
   paddock trash list
-  paddock trash restore web-1
-
-The oldest disks are purged early while any drive is over 75% full.")]
+  paddock trash restore web-1")]
 pub(crate) enum Command {
     /// List the removed disks that can still be restored
     List(Filter),
