@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::history::{Condition, History};
 use crate::layout::{Manifest, Point, Source};
-use crate::{Backups, Result, digest, in_parallel};
+use crate::{Backups, DAMAGED, Result, digest, in_parallel};
 
 /// How many small requests are under way at once.
 pub(crate) const PARALLEL_REQUESTS: usize = 32;
@@ -88,13 +88,17 @@ impl Backups<'_> {
         let histories = self.selected(selection)?;
         let points =
             histories.iter().flat_map(|it| selection.points_of(it).into_iter().map(move |point| (it, point)));
-        let listed = in_parallel(&Vec::from_iter(points), PARALLEL_REQUESTS, |&(history, point)| match self
-            .manifest(&history.source, point)
-        {
-            Err(problem) if problem.code == "store" => Err(problem),
-            manifest => Ok(Listed::new(&history.source, point, manifest.ok(), history.is_sound(point))),
+        let listed = in_parallel(&Vec::from_iter(points), PARALLEL_REQUESTS, |&(history, point)| {
+            let source = &history.source;
+            let was_deleted = || Ok::<_, Problem>(self.history(source)?.points().all(|it| it.id != point.id));
+            match self.manifest(source, point) {
+                Err(problem) if problem.code == "store" => Err(problem),
+                // A runner may have pruned its chain since the listing.
+                Err(problem) if problem.code == DAMAGED && was_deleted()? => Ok(None),
+                manifest => Ok(Some(Listed::new(source, point, manifest.ok(), history.is_sound(point)))),
+            }
         });
-        let listed = listed.into_iter().collect::<Result<Vec<_>>>()?;
+        let listed = listed.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>>>()?;
         if listed.iter().all(|it| it.condition == Condition::Unreadable) {
             self.check_store()?;
         }

@@ -159,6 +159,25 @@ fn a_chain_whose_data_the_store_refuses_to_read_does_not_stop_the_backups() {
 }
 
 #[test]
+fn a_point_that_is_deleted_while_it_is_being_listed_is_not_called_unreadable() {
+    let rig = small_cluster(1);
+    let server = Server::beside(&rig);
+    let executioner = Executioner::before(&server);
+    let init = format!(
+        "paddock backup init s3://backups/live --endpoint http://{} --key-copy copy.key",
+        executioner.address
+    );
+    succeed(&mut server.bash(&rig, &format!("{init}; paddock disk create vm 1M; paddock backup now vm")));
+    let list = executioner.pauses(&mut bash(&rig, "exec paddock --json backup list > listed"), 0).unwrap();
+
+    rig.run("backup forget vm --yes");
+    list.resume();
+
+    assert!(list.finish().success());
+    assert_eq!(fs::read_to_string(rig.dir().join("listed")).unwrap().trim(), "[]");
+}
+
+#[test]
 fn a_bucket_needs_its_own_keys_and_a_refusal_leaves_no_configuration() {
     let rig = small_cluster(1);
     let server = Server::beside(&rig);
