@@ -13,7 +13,7 @@ A user of Ceph could not copy a disk ahead and top it up: `disk import` and `app
 | How does an image bring its snapshots? | One unfinished disk | Its first snapshot finishes it, and changing that needs a new rule in the log. |
 | | **Under another name until it is whole** | A kill leaves a disk whose name says that it is partial. |
 | What shows that a diff of Ceph fits? | Demand `--force`, as for our own unchecked diffs | Every top-up would carry it, so it would guard nothing. |
-| | Refuse if another disk has a snapshot of that name | Each diff would list 200,000 disks, and a fleet's usual naming would always be refused. |
+| | Refuse if another disk has a snapshot of that name | Each diff would list 200,000 disks, and a fleet's usual naming would always be refused. [It was built later](bugs/diff-of-another-ceph-image.md). |
 | | **The snapshot's name, that the disk is unchanged since, and its size** | `rbd import-diff` checks less. The file has nothing more to check. The command says so, the base stays as a snapshot, and the guide puts the image's name into each snapshot's. It is listed as a way to lose data. |
 | How are an NBD export's holes found? | Ask first, and then open it for the data | `qemu-nbd` ends when its first client leaves. |
 | | Structured replies on the data's connection | A second parser of replies, for one case. Not built. |

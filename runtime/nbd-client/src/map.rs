@@ -28,6 +28,8 @@ impl<S: Read + Write + Send> Socket for S {}
 
 pub struct Mapper {
     socket: Box<dyn Socket>,
+    /// The export's, in bytes, as this connection was told.
+    pub size: u64,
     /// Decides from an extent's status flags whether it is one of those to find.
     is_wanted: fn(u32) -> bool,
 }
@@ -66,7 +68,10 @@ impl Mapper {
         };
         let mut handshake = Handshake::with_context(&uri.export, &context);
         let (mut incoming, mut outgoing) = (Buffer::default(), Buffer::default());
-        while handshake.advance(&mut incoming, &mut outgoing)?.is_none() {
+        loop {
+            if let Some(export) = handshake.advance(&mut incoming, &mut outgoing)? {
+                return Ok(Self { socket, size: export.size, is_wanted });
+            }
             socket.write_all(outgoing.bytes())?;
             outgoing.consume(outgoing.bytes().len());
             match socket.read(handshake.room_in(&mut incoming, 1024))? {
@@ -74,7 +79,6 @@ impl Mapper {
                 received => incoming.commit(received),
             }
         }
-        Ok(Self { socket, is_wanted })
     }
 
     /// The wanted ranges among the export's first `size` bytes, in order.

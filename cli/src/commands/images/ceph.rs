@@ -1,14 +1,15 @@
 //! `paddock disk import` and `apply` of what Ceph's `rbd` has exported.
 
-use std::convert::Infallible;
-use std::io::{self, BufRead, BufReader, Seek};
+use std::io::BufRead;
 
-use paddock_admin_types::{Kind, NewDiff, Problem, Removal, SnapshotsFate};
+use paddock_admin_types::{
+    Kind, ListedSnapshot, NewDiff, Problem, Removal, Snapshot, SnapshotFilter, SnapshotsFate,
+};
 use paddock_diff::Record;
 use paddock_diff::rbd::{self, Heading};
 use paddock_nbd_client as nbd;
 
-use super::files::{Input, Spool, file_error};
+use super::files::Input;
 use super::restore::Imported;
 use super::{Copier, check_still_open, data_bytes, in_sectors, interrupt, nbd_error, runs};
 use crate::context::Outcome;
@@ -62,7 +63,7 @@ impl Copier<'_> {
                 let from = from.ok_or_else(|| bad_export(rbd::Error::Damaged))?;
                 let (held, base) = self.hold_base_of(&partial, from, &heading)?;
                 imported.bytes +=
-                    self.change_by_rbd(&partial, held, base, &heading, &mut file, |_| Ok(()))?;
+                    self.change_by_rbd(&partial, held, base.id, &heading, &mut file, |_| Ok(()))?;
                 last = heading.to;
             }
             if last.is_some() {
@@ -81,7 +82,13 @@ impl Copier<'_> {
     }
 
     /// Returns the bytes of data that it copied.
-    pub(super) fn apply_rbd_diff(&self, input: &Input, mut file: impl BufRead, name: &str) -> Outcome<u64> {
+    pub(super) fn apply_rbd_diff(
+        &self,
+        input: &Input,
+        mut file: impl BufRead,
+        name: &str,
+        force: bool,
+    ) -> Outcome<u64> {
         let heading = Heading::read(&mut file).map_err(bad_export)?;
         let Some(from) = &heading.from else {
             let message = format!("{} has a whole image, and not its changes", input.path.display());
@@ -90,27 +97,40 @@ impl Copier<'_> {
             ));
         };
         let (held, base) = self.hold_base_of(name, from, &heading)?;
-        let mut file: Box<dyn BufRead> = if heading.size <= held.export().size {
-            Box::new(file)
-        } else if input.length.is_some() {
-            // Nothing can undo the growth of a disk, so such a diff is read to its end first.
-            check_whole(&heading, &mut file)?;
-            (&input.file).rewind().map_err(file_error(input.path))?;
-            let mut again = BufReader::new(&input.file);
-            Heading::read(&mut again).map_err(bad_export)?;
-            Box::new(again)
-        } else {
-            let spool = Spool::new(name, heading.size)?;
-            io::copy(&mut file, &mut &spool.file).map_err(spool.error())?;
-            check_whole(&heading, &mut spool.read()?)?;
-            Box::new(spool.read()?)
-        };
+        // The file shows no difference between an image that has grown and a larger one.
+        if in_sectors(heading.size) > held.export().size {
+            let size = in_sectors(heading.size);
+            return Err(Problem::new(
+                Kind::Conflict,
+                "wrong_size",
+                format!("the diff may not be for {name}"),
+            )
+            .because(format!("its image has {size} bytes, and {name} has {}", held.export().size))
+            .next(format!("if that image has grown since {from}: paddock disk grow {name} {size}")));
+        }
+        if !force {
+            self.check_fits_no_other(name, &base, &heading)?;
+        }
         input.catch_signals()?;
-        self.change_by_rbd(name, held, base, &heading, &mut file, |file| check_end(input, file))
+        self.change_by_rbd(name, held, base.id, &heading, &mut file, |file| check_end(input, file))
     }
 
-    /// Opens the disk, and returns the id of its snapshot `from` too.
-    fn hold_base_of(&self, name: &str, from: &str, heading: &Heading) -> Outcome<(nbd::Client, u64)> {
+    /// A diff names only its first snapshot and its size. If another disk has those too, nothing shows which one is meant.
+    fn check_fits_no_other(&self, name: &str, base: &Snapshot, heading: &Heading) -> Outcome {
+        let filter = SnapshotFilter { name: Some(base.name.clone()), ..SnapshotFilter::default() };
+        let sizes = [base.size, in_sectors(heading.size)];
+        let fits = |it: &&ListedSnapshot| it.snapshot.id != base.id && sizes.contains(&it.snapshot.size);
+        let namesakes = self.admin.find_snapshots(&filter)?;
+        let Some(other) = namesakes.iter().find(fits) else { return Ok(()) };
+        Err(Problem::new(Kind::Unsafe, "unchecked_base", format!("the diff may not be for {name}"))
+            .because(format!("it names no image, and fits {}@{} as well", other.disk, base.name))
+            .next(format!(
+                "if it is certainly from the image of {name}, add --force; and name each later snapshot after its image"
+            )))
+    }
+
+    /// Opens the disk, and returns its snapshot `from` too.
+    fn hold_base_of(&self, name: &str, from: &str, heading: &Heading) -> Outcome<(nbd::Client, Snapshot)> {
         let mut held = self.hold(name)?;
         let (base, _) = self.unchanged_base(name, &mut held, ("the image", from), heading.to.as_deref())?;
         if in_sectors(heading.size) < base.size {
@@ -118,7 +138,7 @@ impl Copier<'_> {
             return Err(Problem::new(Kind::Conflict, "wrong_size", message)
                 .next("import it anew, from an rbd export-diff without --from-snap"));
         }
-        Ok((held, base.id))
+        Ok((held, base))
     }
 
     /// `check_rest` is called between the last change and finishing the disk.
@@ -201,11 +221,6 @@ impl Copier<'_> {
         }
         Ok(bytes)
     }
-}
-
-fn check_whole(heading: &Heading, file: &mut impl BufRead) -> Outcome {
-    let Ok(()) = heading.read_changes(file, |_| Ok::<_, Infallible>(())).map_err(bad_export)?;
-    rbd::read_end(file).map_err(bad_export)
 }
 
 fn check_end(input: &Input, file: &mut impl BufRead) -> Outcome {

@@ -71,9 +71,11 @@ impl Copier<'_> {
 }
 
 /// `None` if the server cannot say where the data is, or only on a second connection that it does not offer.
+/// The same goes if that connection has another size, since its holes are then those of another image.
 fn data_of(uri: &Uri, source: &nbd::Client) -> Option<Vec<Range<u64>>> {
     let export = Some(source.export()).filter(|it| it.can_share)?;
-    Mapper::dial(uri, Map::Data, Some(GREETING_TIMEOUT)).and_then(|mut it| it.ranges(export.size)).ok()
+    let mapper = Mapper::dial(uri, Map::Data, Some(GREETING_TIMEOUT)).ok();
+    mapper.filter(|it| it.size == export.size)?.ranges(export.size).ok()
 }
 
 fn source_error(uri: &str) -> impl Fn(nbd::Error) -> Problem + Copy {

@@ -258,7 +258,9 @@ impl Copier<'_> {
         let head = input.read_head(rbd::IMAGE_SIGNATURE.len())?;
         let stream = BufReader::new(head.as_slice().chain(&input.file));
         match Format::of(&head, &[]) {
-            Some(Format::RbdDiff) => self.apply_rbd_diff(input, stream, name).map(|bytes| (bytes, false)),
+            Some(Format::RbdDiff) => {
+                self.apply_rbd_diff(input, stream, name, force).map(|bytes| (bytes, false))
+            }
             Some(Format::RbdImage) => Err(no_diff(input)),
             _ => self.apply_diff(input, Box::new(stream), name, force).map(|bytes| (bytes, true)),
         }

@@ -1,8 +1,9 @@
 //! Disks come in from Ceph, and from other NBD servers.
 
-use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Child, Command, Stdio};
+use std::{fs, thread};
 
 use paddock_admin_types::Disk;
 
@@ -17,14 +18,38 @@ const TUESDAY: &str = "2026-01-06T10-00.ddbd49e5";
 
 #[test]
 fn an_image_of_ceph_is_copied_ahead_and_topped_up_from_files_and_from_pipes() {
-    let rig = small_cluster(1);
     for (disk, copy) in [("file", by_file as fn(&Rig, &str, &str, &str) -> Command), ("pipe", by_pipe)] {
+        let rig = small_cluster(1);
         succeed(&mut copy(&rig, "import", "monday.diff", disk));
-        for diff in ["tuesday.diff", "wednesday.diff", "head.diff"] {
+        succeed(&mut copy(&rig, "apply", "tuesday.diff", disk));
+        run(&rig, &format!("disk grow {disk} 20M"));
+        for diff in ["wednesday.diff", "head.diff"] {
             succeed(&mut copy(&rig, "apply", diff, disk));
         }
         assert_is_the_image(&rig, disk);
     }
+}
+
+#[test]
+fn a_diff_of_ceph_that_may_be_another_image_s_is_refused() {
+    let rig = small_cluster(1);
+    succeed(&mut by_file(&rig, "import", "monday.diff", "vm"));
+    for (other, size) in [("twin", "12M"), ("small", "4M")] {
+        run(&rig, &format!("disk create {other} {size}"));
+        run(&rig, &format!("disk snapshot {other} monday"));
+        let before = sum_of(&rig, other);
+
+        let said = complaint_of(&mut by_pipe(&rig, "apply", "tuesday.diff", other));
+
+        assert!(said.contains(&format!("may not be for {other}")), "{said}");
+        assert_eq!(sum_of(&rig, other), before);
+    }
+    // Growing the wrong disk does not make the diff fit.
+    run(&rig, "disk grow small 12M");
+    assert!(complaint_of(&mut by_file(&rig, "apply", "tuesday.diff", "small")).contains("as well"));
+
+    succeed(&mut by_file(&rig, "apply --force", "tuesday.diff", "vm"));
+    assert_eq!(sum_of(&rig, "vm"), sum_in_ceph("vm@2026-01-06T10:00"));
 }
 
 #[test]
@@ -82,13 +107,17 @@ fn a_diff_of_ceph_that_does_not_fit_or_is_cut_short_changes_nothing() {
     assert!(refused("monday.diff").contains("--from-snap"));
     assert!(refused("vm.export").contains("disk import"));
 
-    // This one would grow the disk.
+    assert!(refused("wednesday.diff").contains("paddock disk grow vm 20971520"));
+    assert_eq!(sum_of(&rig, "vm"), sum_in_ceph("vm@2026-01-06T10:00"));
+
+    run(&rig, "disk grow vm 20M");
+    let grown = sum_of(&rig, "vm");
     shell(&rig, &format!("head -c -1 {FILES}/wednesday.diff > cut"));
     let cut = rig.dir().join("cut");
     for copy in [by_file, by_pipe] {
         assert!(complaint_of(&mut copy(&rig, "apply", cut.to_str().unwrap(), "vm")).contains("cut short"));
     }
-    assert_eq!(sum_of(&rig, "vm"), sum_in_ceph("vm@2026-01-06T10:00"));
+    assert_eq!(sum_of(&rig, "vm"), grown);
 
     succeed(&mut by_file(&rig, "apply", "wednesday.diff", "vm"));
     assert!(refused("shrunk.diff").contains("has shrunk"));
@@ -140,6 +169,29 @@ fn the_holes_of_a_huge_export_are_not_read() {
     run(&rig, &format!("disk import {uri} vm"));
 
     assert_eq!(rig.client("vm").read(31 << 40, 4096).unwrap(), [7; 4096]);
+}
+
+#[test]
+fn the_holes_of_an_export_that_has_been_replaced_meanwhile_are_not_believed() {
+    let rig = cluster_with_an_image();
+    shell(&rig, "truncate -s 8M blank.raw");
+    let _servers = ["guest", "blank"].map(|it| serve(&rig, it, &format!("--format raw --shared 2 {it}.raw")));
+    let (folder, socket) = (rig.dir().to_owned(), rig.dir().join("both.sock"));
+    let listener = UnixListener::bind(&socket).unwrap();
+    thread::spawn(move || {
+        for (name, client) in ["guest.sock", "blank.sock"].into_iter().zip(listener.incoming().flatten()) {
+            let server = UnixStream::connect(folder.join(name)).unwrap();
+            for (mut from, mut to) in
+                [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+            {
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+
+    run(&rig, &format!("disk import nbd+unix:///?socket={} vm", socket.display()));
+
+    assert_eq!(sum_of(&rig, "vm"), succeed(Command::new("sha256sum").arg(rig.dir().join("guest.raw")))[..64]);
 }
 
 #[test]
