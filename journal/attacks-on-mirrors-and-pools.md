@@ -13,9 +13,9 @@ Mirrors, pools, the import from Ceph and a disk's page were tried from the manua
 | Remove the snapshot of a standby's point. | Status showed no lag for a group that nothing could promote. | It lags. |
 | Rehearse a second time. | The old clones were offered as if they were new. | The command says so. |
 | Name a project's lone disk like another's group. | It joined that group, where a disk that cannot be read holds up all. | Its group has the project's name too. |
-| Rename or remove a lone disk. | The manual said that its old copy is not promoted. | [Open](../docs/known-issues/misleading-answers/standby-keeps-an-ended-group.md) |
-| Promote beside a group that never arrived. | Nothing names it. | [Open](../docs/known-issues/misleading-answers/promote-misses-a-group.md). A warning would also name every group that has ended, since its claim stays in the store. |
-| Export a demoted disk, to compare the sites. | Its site did not follow. | [Open](../docs/known-issues/other/export-of-a-demoted-disk.md) |
+| Rename or remove a lone disk. | The manual said that its old copy is not promoted. | [Cured later](bugs/mirror-misjudges-a-group-without-disks.md) |
+| Promote beside a group that never arrived. | Nothing names it. | [Cured later](bugs/mirror-misjudges-a-group-without-disks.md) |
+| Export a demoted disk, to compare the sites. | Its site did not follow. | [Cured later](bugs/export-stops-a-demoted-site.md) |
 
 The stuck standby was found by a random run, in each of its first three seeds. That run writes, trims, grows, rolls back, clones, renames, swaps, regroups and removes disks beside two to four runners, which it kills. Then it moves the mirror, often killing the commands first, and compares every disk.
 In those runs nobody had rolled a standby back. From the disk's snapshots and the audit log we infer that a second program began the same full copy from an older base, and that its failure rolled the disk back to that. The test covers only the operator's roll-back.
@@ -35,4 +35,4 @@ With the cures, two of those seeds made 15 moves in 100 s, and no disk differed.
 Of three guests, one wrote 30 MiB/s and one was at its limit. `top --sort bytes` and `--sort limited` named them at once.
 Then two of the three nodes were paused for three seconds. `top`, `disk info` and the page all showed the stall, but none explained it: a pause within the lease is no event. The page offered two joins from two minutes earlier, which is [open](../docs/known-issues/misleading-answers/disk-page-misses-a-short-hang.md).
 
-Not tried: S3, a mount that hangs, imports over NBD, and the live move.
+Not tried: a mount that hangs, and the live move. S3 and imports over NBD [came later](attacks-on-mirrors-through-s3.md).

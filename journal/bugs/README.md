@@ -24,6 +24,7 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 
 ## Open in part
 
+- [`disk apply` took the diff of another image of Ceph](diff-of-another-ceph-image.md)
 - [A new key lifted an admin's limit](new-key-lifts-an-admin-s-limit.md)
 - [A node of 0.2.0 that returned after the format's rise raised a false alarm, or never stopped](old-node-returns-after-the-rise.md)
 - [A gateway with tens of thousands of disks got no excerpt](large-excerpt-is-never-sent.md)
@@ -129,6 +130,10 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [A mirror misjudged a group of which one site had no disk](mirror-misjudges-a-group-without-disks.md)
+- [After an export of a demoted disk, its site did not follow](export-stops-a-demoted-site.md)
+- [An import over NBD believed the holes of another export](import-believes-another-export-s-holes.md)
+- [`backup list` called a point unreadable that had just been pruned](list-calls-a-pruned-point-unreadable.md)
 - [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
 - [Fifteen mutants survived](mutants-survive.md)
 - [The Proxmox plugin let a second guest start on a disk in use](proxmox-starts-a-second-guest.md)

@@ -17,7 +17,9 @@ use crate::format::{count, date, list, seconds};
 Examples:
   paddock mirror enable dr --label mirror=dr --group-by vm --lag 1m --store /mnt/mirror
   paddock mirror follow dr --store /mnt/mirror --key mirror.key
-  paddock mirror promote dr --force")]
+  paddock mirror promote dr --force
+
+To stop mirroring a disk, remove its label at the source, and then its snapshots auto.mirror.*. The standby keeps its copy.")]
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
@@ -201,6 +203,7 @@ fn show_groups(context: &Context, groups: &[GroupStatus]) {
             GroupState::Demoted => "demoted",
             GroupState::Standby => "standby",
             GroupState::Split => "SPLIT",
+            GroupState::Ended => "ended",
         };
         let lag = it.lag_seconds.map_or("-".to_owned(), |it| seconds(Duration::from_secs_f64(it).as_secs()));
         [

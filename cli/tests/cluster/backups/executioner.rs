@@ -23,6 +23,8 @@ struct Shared {
     sentence: Mutex<Option<Sentence>>,
     /// Requests that begin like this do not reach the server.
     cut: Mutex<Option<&'static str>>,
+    /// Those that begin like this get no answer, and their connections stay open.
+    held: Mutex<Option<&'static str>>,
 }
 
 struct Sentence {
@@ -95,6 +97,11 @@ impl Executioner {
         *self.shared.cut.lock().unwrap() = beginning;
     }
 
+    /// From now on, the requests that begin like this wait for ever.
+    pub(super) fn hold(&self, beginning: &'static str) {
+        *self.shared.held.lock().unwrap() = Some(beginning);
+    }
+
     /// Returns whether the command was killed. Otherwise it has succeeded with no more calls than that.
     pub(super) fn kills(&self, command: &mut Command, allowed: usize) -> bool {
         self.signals(command, allowed, Signal::KILL).is_some()
@@ -132,6 +139,10 @@ fn pass_on(mut client: TcpStream, mut server: TcpStream, shared: &Shared) -> io:
         let begins_request = ["GET /", "PUT /", "POST /", "HEAD /", "DELETE /"]
             .iter()
             .any(|it| buffer.starts_with(it.as_bytes()));
+        if shared.held.lock().unwrap().is_some_and(|it| buffer.starts_with(it.as_bytes())) {
+            io::copy(&mut client, &mut io::sink())?;
+            break;
+        }
         let is_cut = shared.cut.lock().unwrap().is_some_and(|it| buffer.starts_with(it.as_bytes()));
         if is_cut || (begins_request && !shared.admit_call()) {
             break;

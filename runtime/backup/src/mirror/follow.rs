@@ -42,7 +42,12 @@ impl Group<'_> {
     }
 
     fn has_sent(&self, own_site: &str) -> bool {
-        self.mark().is_some_and(|mark| self.notes.iter().any(|note| is_left_by(note, own_site, mark.term)))
+        self.notes.iter().any(|note| is_left_by(note, own_site, self.followed_term(own_site)))
+    }
+
+    /// A site that has removed its disks to end a split has no mark.
+    fn followed_term(&self, own_site: &str) -> u32 {
+        self.mark().map(|mark| mark.term).or(self.peer(own_site).map(|peer| peer.term)).unwrap_or(0)
     }
 
     fn unacknowledged(&self) -> Option<MirrorPoint> {
@@ -67,7 +72,7 @@ impl Mirrors<'_> {
     pub(super) fn catch_up(&self, group: &mut Group) -> Result<()> {
         if let (Some(term), Some(mark)) = (group.handed_over_in(&self.site), group.mark()) {
             let last = MirrorPoint { term: mark.term, number: FINAL };
-            self.mark(group, &group.members(), (term, MirrorSide::Standby), Some(last))?;
+            self.make_standby(group, &group.members(), term, Some(last))?;
         }
         self.withdraw(group)?;
         loop {
@@ -91,7 +96,7 @@ impl Mirrors<'_> {
     /// Deletes what the site has left in the store from its time as the source. Its claim would stop the other site.
     pub(super) fn withdraw(&self, group: &mut Group) -> Result<()> {
         if group.has_sent(&self.site) {
-            let term = group.mark().map_or(0, |mark| mark.term);
+            let term = group.followed_term(&self.site);
             self.delete_data(group, |point| point.term <= term)?;
             self.delete_notes(group, |note| is_left_by(note, &self.site, term))?;
         }

@@ -3,7 +3,7 @@
 //! | Object | Written by | Holds |
 //! | --- | --- | --- |
 //! | `policy/TIME` | `enable` | the [`Mirror`](super::Mirror), for `follow` |
-//! | `state/GROUP/NOTE` | either site | a [`Note`]. Only a point's has contents: its [`Parts`]. |
+//! | `state/GROUP/NOTE` | either site | a [`Note`]. A point's has its [`Parts`], and a claim the group's name. |
 //! | `data/GROUP/SITE/POINT/NONCE/NUMBER` | the source | a piece of one disk's full backup or diff |
 //!
 //! So one listing of `state` shows where every group stands. Whoever can forge a note's name can stop a mirror, or have
@@ -22,6 +22,7 @@ use crate::{Result, damaged};
 /// The number of the point that a demoted group sends last in its term.
 pub(super) const FINAL: u64 = u64::MAX;
 const MAX_PARTS_BYTES: usize = 1 << 20;
+const MAX_NAME_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Note {
@@ -31,6 +32,8 @@ pub(super) enum Note {
     Point { site: String, point: MirrorPoint, previous: Option<MirrorPoint>, nonce: u64 },
     /// The standby has all of the point.
     Ack(MirrorPoint),
+    /// The source of this term has no disk of the group any more. A later term or point makes that void.
+    End { term: u32, point: Option<MirrorPoint> },
     /// The disk with this digest is to be sent in full: in this point, or else in the next.
     Wish { disk: String, point: Option<MirrorPoint> },
 }
@@ -70,6 +73,7 @@ impl Note {
                 format!("point.{site}.{}.{}.{nonce}", write_point(Some(*point)), write_point(*previous))
             }
             Self::Ack(point) => format!("ack.{}", write_point(Some(*point))),
+            Self::End { term, point } => format!("end.{term}.{}", write_point(*point)),
             Self::Wish { disk, point } => format!("wish.{disk}.{}", write_point(*point)),
         }
     }
@@ -91,6 +95,7 @@ impl Note {
                 nonce: nonce.parse().ok()?,
             },
             ["ack", point] => Self::Ack(parse_point(point)?),
+            ["end", term, point] => Self::End { term: term.parse().ok()?, point: parse_point(point) },
             ["wish", disk, point] => Self::Wish { disk: disk.into(), point: parse_point(point) },
             _ => return None,
         };
@@ -133,13 +138,23 @@ impl Mirrors<'_> {
         })
     }
 
-    /// For a note without contents.
+    /// For any note but a point's.
     pub(super) fn note(&self, group: &mut Group, note: Note) -> Result<()> {
         if !group.notes.contains(&note) {
-            self.backups.store.put(&group.object_of(&note), Vec::new())?;
+            let object = group.object_of(&note);
+            match note {
+                Note::Claim { .. } => self.backups.put_sealed(&object, group.name().as_bytes())?,
+                _ => self.backups.store.put(&object, Vec::new())?,
+            }
             group.notes.push(note);
         }
         Ok(())
+    }
+
+    pub(super) fn claimed_name(&self, group: &Group) -> Option<String> {
+        let mut claims = group.notes.iter().filter(|it| matches!(it, Note::Claim { .. }));
+        let name = claims.find_map(|it| self.backups.get_sealed(&group.object_of(it), MAX_NAME_BYTES).ok());
+        String::from_utf8(name?).ok()
     }
 
     pub(super) fn put_parts(&self, group: &mut Group, note: Note, disks: Vec<Part>) -> Result<()> {

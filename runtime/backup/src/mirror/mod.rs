@@ -9,8 +9,10 @@
 //! - Only the cluster changes a standby's side or rolls it back, by a command that refuses a step back.
 //! - A diff that does not fit is never forced. The standby asks for a full copy instead.
 //!
-//! [`layout`] names the objects, [`survey`] says where each group stands, and [`switch`] has the operators' steps.
+//! [`layout`] names the objects, [`survey`] says where each group stands, [`switch`] has the operators' steps, and
+//! [`ending`] is about groups that lose their last disk.
 
+mod ending;
 mod follow;
 mod layout;
 mod policy;

@@ -29,17 +29,27 @@ struct Work {
     failed: BTreeMap<u64, (Instant, Problem)>,
 }
 
+#[derive(Clone, Copy)]
+enum Task {
+    /// With the period of its points.
+    Serve(Duration),
+    /// While a group waits its turn for a first copy, a promotion must know that it is missing.
+    Claim,
+    End,
+}
+
 impl Mirrors<'_> {
     /// Sends a new point of each group that has its source here, and applies what the store has for the others.
     pub fn run_once(&self) -> Result<Vec<GroupStatus>> {
-        let Survey { groups, store } = self.own_survey()?;
+        let Survey { groups, emptied, store } = self.own_survey()?;
         store?;
+        let ended = self.for_each("end", emptied, |group| self.end(group)).map(drop);
         let done = in_parallel(&groups, WORKERS, |group| {
             let mut group = group.clone();
             (self.serve(&mut group, Duration::ZERO), group)
         });
         let (outcomes, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
-        let failures = outcomes.into_iter().chain([self.report(&groups)]).filter_map(Result::err);
+        let failures = outcomes.into_iter().chain([ended, self.report(&groups)]).filter_map(Result::err);
         summarise(failures.collect(), self.backups.watcher)?;
         Ok(groups.iter().map(|group| self.status_of(group)).collect())
     }
@@ -55,8 +65,8 @@ impl Mirrors<'_> {
             for _ in 0..WORKERS {
                 scope.spawn(|| {
                     loop {
-                        let (group, period) = { lock(&jobs).recv() }.expect("the queue lasts for ever");
-                        self.work_on(group, period, &work);
+                        let (group, task) = { lock(&jobs).recv() }.expect("the queue lasts for ever");
+                        self.work_on(group, task, &work);
                     }
                 });
             }
@@ -64,18 +74,26 @@ impl Mirrors<'_> {
             loop {
                 // The survey may be older than what a worker has done to its group meanwhile.
                 let (began, was_busy) = (Instant::now(), lock(&work).busy.clone());
-                let outcome = self.own_survey().and_then(|Survey { groups, store }| {
+                let outcome = self.own_survey().and_then(|Survey { groups, emptied, store }| {
                     store?;
                     let stretch = stretch(&groups, self.backups.config.shard.count());
-                    for group in groups.iter().filter(|it| !was_busy.contains_key(&it.id)) {
+                    let all = groups.iter().map(|it| (it, false)).chain(emptied.iter().map(|it| (it, true)));
+                    for (group, is_emptied) in all.filter(|it| !was_busy.contains_key(&it.0.id)) {
                         let period = Duration::from_secs(group.policy.lag).mul_f64(stretch) / 2;
                         let mut work = lock(&work);
                         let rests = work.failed.get(&group.id).is_some_and(|it| it.0.elapsed() < pause * RETRY_PAUSES);
                         let is_first = group.awaits_first_copy();
                         let must_wait = is_first && work.busy.values().filter(|&&it| it).count() >= MAX_FIRST_COPIES;
-                        if !rests && !must_wait && self.has_work(group, period) {
-                            work.busy.insert(group.id, is_first);
-                            queue.send((group.clone(), period)).expect("the workers last for ever");
+                        let task = if is_emptied {
+                            Some(Task::End)
+                        } else if !must_wait && self.has_work(group, period) {
+                            Some(Task::Serve(period))
+                        } else {
+                            group.lacks_claim(&self.site).then_some(Task::Claim)
+                        };
+                        if let Some(task) = task.filter(|_| !rests) {
+                            work.busy.insert(group.id, is_first && matches!(task, Task::Serve(_)));
+                            queue.send((group.clone(), task)).expect("the workers last for ever");
                         }
                     }
                     if reported.is_none_or(|it| it.elapsed() >= lag / REPORTS_IN_A_LAG) {
@@ -101,12 +119,18 @@ impl Mirrors<'_> {
     /// The groups of this runner's shard.
     fn own_survey(&self) -> Result<Survey<'_>> {
         let mut survey = self.survey(Choice::default())?;
-        survey.groups.retain(|group| self.backups.config.shard.includes(&group.key()));
+        for groups in [&mut survey.groups, &mut survey.emptied] {
+            groups.retain(|group| self.backups.config.shard.includes(&group.key()));
+        }
         Ok(survey)
     }
 
-    fn work_on(&self, mut group: Group, period: Duration, work: &Mutex<Work>) {
-        let outcome = self.serve(&mut group, period);
+    fn work_on(&self, mut group: Group, task: Task, work: &Mutex<Work>) {
+        let outcome = match task {
+            Task::Serve(period) => self.serve(&mut group, period),
+            Task::Claim => self.claim(&mut group).map_err(|problem| group.explain("send", problem)),
+            Task::End => self.end(&mut group).map_err(|problem| group.explain("end", problem)),
+        };
         let mut work = lock(work);
         let earlier = work.failed.remove(&group.id);
         if let Err(problem) = outcome {

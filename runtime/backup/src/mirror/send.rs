@@ -6,6 +6,7 @@ use std::time::Duration;
 use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
 
+use super::ending::is_end;
 use super::layout::{FINAL, Note, Part};
 use super::survey::Group;
 use super::{Mirrors, now_ms};
@@ -87,8 +88,15 @@ impl Group<'_> {
             .then(|| MirrorPoint { term, number: now_ms().max(least).min(FINAL - 1) })
     }
 
+    /// Whether the other site could miss that this one has the group.
+    pub(super) fn lacks_claim(&self, site: &str) -> bool {
+        self.side() != MirrorSide::Standby
+            && self.rival(site).is_none()
+            && (self.claims().all(|it| it.site != site) || self.notes.iter().any(is_end))
+    }
+
     pub(super) fn has_work_as_source(&self, site: &str, period: Duration) -> bool {
-        !self.unsent(site).is_empty() || self.due_point(site, period).is_some()
+        self.lacks_claim(site) || !self.unsent(site).is_empty() || self.due_point(site, period).is_some()
     }
 }
 
@@ -114,7 +122,8 @@ impl Mirrors<'_> {
         self.note(
             group,
             Note::Claim { site: self.site.clone(), term: group.term(&self.site), origin: group.point() },
-        )
+        )?;
+        self.delete_notes(group, is_end)
     }
 
     /// Takes the snapshot of all members at one moment.
@@ -217,11 +226,16 @@ impl Mirrors<'_> {
             };
             remove_snapshots(self.cluster, &disk, disk.snapshots.iter().filter(is_stale))?;
         }
+        self.prune_store(group, acknowledged)
+    }
+
+    pub(super) fn prune_store(&self, group: &mut Group, acknowledged: MirrorPoint) -> Result<()> {
         let term = group.term(&self.site);
         self.delete_notes(group, |note| match note {
             Note::Claim { site, term: earlier, .. } => *site == self.site && *earlier < term,
             Note::Point { site, point, .. } => *site == self.site && *point <= acknowledged,
             Note::Ack(point) => *point < acknowledged,
+            Note::End { .. } => false,
             Note::Wish { point, .. } => point.is_some_and(|point| point <= acknowledged),
         })?;
         self.delete_data(group, |point| point <= acknowledged)

@@ -4,7 +4,7 @@ use paddock_admin_types::{BackupReport, MirrorSide};
 use serde::Serialize;
 
 use super::layout::FINAL;
-use super::survey::{Group, Survey, side_of};
+use super::survey::{Group, Survey};
 use super::{Choice, Mirrors, now_ms};
 use crate::Result;
 
@@ -32,12 +32,14 @@ pub enum GroupState {
     Standby,
     /// The other site has been promoted, and this one has data that it may lack.
     Split,
+    /// The source has no disk of it any more, and this site has an old copy.
+    Ended,
 }
 
 impl Mirrors<'_> {
     /// A standby knows where it stands without the store.
     pub fn status(&self, choice: Choice) -> Result<Vec<GroupStatus>> {
-        let Survey { groups, store } = self.survey(choice)?;
+        let Survey { groups, store, .. } = self.survey_for_operator(choice)?;
         if let Err(problem) = store {
             self.remark(format!("nothing is known of the other site: {problem}"));
         }
@@ -46,6 +48,7 @@ impl Mirrors<'_> {
 
     pub(super) fn status_of(&self, group: &Group) -> GroupStatus {
         let state = match group.side() {
+            MirrorSide::Standby if group.has_ended() => GroupState::Ended,
             MirrorSide::Standby => GroupState::Standby,
             _ if group.rival(&self.site).is_some() && group.handed_over_in(&self.site).is_none() => {
                 GroupState::Split
@@ -53,29 +56,30 @@ impl Mirrors<'_> {
             MirrorSide::Demoted => GroupState::Demoted,
             MirrorSide::Source => GroupState::Source,
         };
-        let point = if state == GroupState::Standby { group.point() } else { group.backlog().acknowledged };
+        let is_standby = group.side() == MirrorSide::Standby;
+        let point = if is_standby { group.point() } else { group.backlog().acknowledged };
         let (time, members) = (point.and_then(|it| group.time_of(it)), group.members());
         // A last point has all there is, until some site begins a later term.
         let term = group.term(&self.site);
-        let newest_term =
-            if state == GroupState::Standby { group.peer(&self.site).map(|it| it.term) } else { Some(term) };
+        let newest_term = if is_standby { group.peer(&self.site).map(|it| it.term) } else { Some(term) };
         let is_last =
             point.is_some_and(|it| it.number == FINAL && newest_term.is_none_or(|term| it.term >= term));
-        let lag = time.map(|time| if is_last { 0 } else { now_ms().saturating_sub(time) });
-        let (mut disks, mut left_out, mut has_stray) = (Vec::new(), Vec::new(), false);
+        let lag = time
+            .filter(|_| state != GroupState::Ended)
+            .map(|time| if is_last { 0 } else { now_ms().saturating_sub(time) });
+        let (mut disks, mut left_out) = (Vec::new(), Vec::new());
         for disk in &group.disks {
             if members.iter().any(|it| it.id == disk.id) {
                 disks.push(disk.name.clone());
             } else {
                 left_out.push(disk.name.clone());
-                has_stray |= side_of(disk) == MirrorSide::Source;
             }
         }
         disks.sort();
         let whole =
             members.iter().filter(|disk| point.is_some_and(|it| group.snapshot_at(disk, it).is_some()));
-        let is_incomplete =
-            state == GroupState::Standby && group.mark().is_some_and(|it| it.disks != whole.count());
+        let is_incomplete = is_standby && group.mark().is_some_and(|it| it.disks != whole.count());
+        let is_behind = is_incomplete || lag.is_none_or(|lag| lag > group.policy.lag * 1000);
         GroupStatus {
             mirror: group.mirror.to_owned(),
             group: group.name(),
@@ -85,7 +89,7 @@ impl Mirrors<'_> {
             left_out,
             as_of: time.map(|time| time / 1000),
             lag_seconds: lag.map(|lag| std::time::Duration::from_millis(lag).as_secs_f64()),
-            lagging: has_stray || is_incomplete || lag.is_none_or(|lag| lag > group.policy.lag * 1000),
+            lagging: group.stray().is_some() || (state != GroupState::Ended && is_behind),
         }
     }
 

@@ -6,14 +6,16 @@ use paddock_admin_types::{Disk, Kind, MirrorMark, MirrorSide, NewMirrorMark, Pro
 use paddock_membership::MirrorPoint;
 
 use super::layout::{Note, folder_of};
-use super::{Choice, Mirror, Mirrors};
-use crate::{Result, digest_number, during};
+use super::{Choice, Mirror, Mirrors, WORKERS};
+use crate::{Result, digest_number, during, in_parallel};
 
 /// The first bits of a group's id stand for its mirror, and the others for its name.
 const NAME_BITS: u32 = 48;
 
 pub(super) struct Survey<'a> {
     pub(super) groups: Vec<Group<'a>>,
+    /// Those whose source this site was until they lost their last disk, if the store has yet to show that.
+    pub(super) emptied: Vec<Group<'a>>,
     /// If the store could not be listed, the groups have no notes.
     pub(super) store: Result<()>,
 }
@@ -26,6 +28,8 @@ pub(super) struct Group<'a> {
     /// Those that have the group's label or its mark, also if they are no [members](Self::members).
     pub(super) disks: Vec<Disk>,
     pub(super) notes: Vec<Note>,
+    /// Only looked up for an operator, and only if the group has no disk here.
+    pub(super) claimed_name: Option<String>,
 }
 
 /// What another site has said of itself.
@@ -71,10 +75,12 @@ impl Mirrors<'_> {
     pub(super) fn survey(&self, choice: Choice) -> Result<Survey<'_>> {
         self.check_has(choice)?;
         let all = &self.backups.config.mirrors;
-        let mut survey = Survey { groups: Vec::new(), store: self.backups.check_store() };
+        let mut survey =
+            Survey { groups: Vec::new(), emptied: Vec::new(), store: self.backups.check_store() };
         for (mirror, policy) in all.iter().filter(|it| choice.mirror.is_none_or(|name| name == it.0)) {
             let mut groups = BTreeMap::new();
-            let new = |id| Group { mirror, policy, id, disks: Vec::new(), notes: Vec::new() };
+            let new =
+                |id| Group { mirror, policy, id, disks: Vec::new(), notes: Vec::new(), claimed_name: None };
             for disk in policy.disks(self.cluster)? {
                 if let Some(id) = group_of(mirror, policy, &disk) {
                     groups.entry(id).or_insert_with(|| new(id)).disks.push(disk);
@@ -87,10 +93,25 @@ impl Mirrors<'_> {
                     groups.entry(id).or_insert_with(|| new(id)).notes.push(note)
                 })
             });
-            let is_alive = |it: &Group| !it.disks.is_empty() || it.next_point(&self.site).is_some();
-            survey
-                .groups
-                .extend(groups.into_values().filter(|it| choice.includes(mirror, it.id) && is_alive(it)));
+            for group in groups.into_values().filter(|it| choice.includes(mirror, it.id)) {
+                if group.is_to_be_ended(&self.site) {
+                    survey.emptied.push(group);
+                } else if !group.disks.is_empty() || group.is_expected(&self.site) {
+                    survey.groups.push(group);
+                }
+            }
+        }
+        survey.groups.sort_by_cached_key(|it| (it.mirror, it.name()));
+        Ok(survey)
+    }
+
+    /// Also names the groups that have yet to arrive.
+    pub(super) fn survey_for_operator(&self, choice: Choice) -> Result<Survey<'_>> {
+        let mut survey = self.survey(choice)?;
+        let name_of = |it: &Group| if it.disks.is_empty() { self.claimed_name(it) } else { None };
+        for (name, group) in in_parallel(&survey.groups, WORKERS, name_of).into_iter().zip(&mut survey.groups)
+        {
+            group.claimed_name = name;
         }
         survey.groups.sort_by_cached_key(|it| (it.mirror, it.name()));
         Ok(survey)
@@ -117,9 +138,16 @@ impl Mirrors<'_> {
         Ok(())
     }
 
-    /// For an operator's command, which must not succeed by finding nothing to do.
+    /// For an operator's command, which must not succeed by finding nothing to do. A group that has ended is meant only if
+    /// it is named.
     pub(super) fn chosen(&self, choice: Choice) -> Result<Survey<'_>> {
-        let survey = self.survey(choice)?;
+        let mut survey = self.survey_for_operator(choice)?;
+        for group in survey.groups.extract_if(.., |it| choice.group.is_none() && it.has_ended()) {
+            self.remark(format!(
+                "{0} is left out, since its source has no disk of it any more; --group {0} means its old copy",
+                group.name()
+            ));
+        }
         if survey.groups.is_empty() {
             let message = choice
                 .group
@@ -171,11 +199,10 @@ impl Group<'_> {
         format!("{:016x}", self.id)
     }
 
-    /// A standby learns the name with its first disk.
     pub(super) fn name(&self) -> String {
         let names = Vec::from_iter(self.disks.iter().map(|disk| self.policy.group_of(disk)));
         let own = names.iter().find(|name| id_of(self.mirror, name) == self.id);
-        own.or(names.first()).cloned().unwrap_or_else(|| self.key())
+        own.or(names.first()).or(self.claimed_name.as_ref()).cloned().unwrap_or_else(|| self.key())
     }
 
     pub(super) fn explain(&self, verb: &str, problem: Problem) -> Problem {
@@ -219,13 +246,21 @@ impl Group<'_> {
         self.disks.iter().filter(is_member).cloned().collect()
     }
 
-    /// The site's own claims count, since every disk that had a mark may have been replaced.
-    pub(super) fn term(&self, site: &str) -> u32 {
-        let claimed = self.claims().filter(|it| it.site == site).map(|it| it.term);
-        claimed.chain(self.mark().map(|mark| mark.term)).fold(1, u32::max)
+    /// A disk that admits guests, and has got the group's label while the group admits none here.
+    pub(super) fn stray(&self) -> Option<&Disk> {
+        self.disks.iter().find(|it| side_of(it) == MirrorSide::Source && self.side() != MirrorSide::Source)
     }
 
-    fn claims(&self) -> impl Iterator<Item = Claim> {
+    /// The site's own claims count, since every disk that had a mark may have been replaced. A new group with the name of one
+    /// that has ended at the other site begins the next term.
+    pub(super) fn term(&self, site: &str) -> u32 {
+        let claimed = self.claims().filter(|it| it.site == site).map(|it| it.term);
+        let is_peers = |&term: &u32| self.peer(site).is_some_and(|peer| peer.term == term);
+        let ended = self.ended_term().filter(|_| self.side() == MirrorSide::Source).filter(is_peers);
+        claimed.chain(self.mark().map(|mark| mark.term)).chain(ended.map(|it| it + 1)).fold(1, u32::max)
+    }
+
+    pub(super) fn claims(&self) -> impl Iterator<Item = Claim> {
         self.notes.iter().filter_map(|note| match note.clone() {
             Note::Claim { site, term, origin } => Some(Claim { site, term, origin }),
             _ => None,

@@ -1,14 +1,14 @@
 //! `paddock mirror demote`, `promote` and `rejoin`. Each finds from the marks what is left to do, so it may be repeated.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
 
 use super::layout::FINAL;
 use super::survey::{Group, Survey, side_of};
-use super::{Choice, GroupStatus, Mirrors, WORKERS};
+use super::{Choice, GroupStatus, Mirrors, WORKERS, now_ms};
 use crate::{Result, in_parallel, summarise};
 
 /// How long a promotion waits for a runner that has one of the group's disks, and gets no further.
@@ -26,9 +26,21 @@ const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3600);
 impl Mirrors<'_> {
     /// Closes the groups to guests, and sends their last points.
     pub fn demote(&self, choice: Choice) -> Result<Vec<GroupStatus>> {
-        let Survey { groups, store } = self.chosen(choice)?;
+        let Survey { groups, emptied, store } = self.chosen(choice)?;
         store?;
-        let groups = self.for_each("demote", groups, |group| self.await_unused(group))?;
+        // If this gets no further, a promotion must still know which groups there are.
+        self.for_each("end", emptied, |group| self.end(group))?;
+        let groups = self.for_each("demote", groups, |group| {
+            if let Some(stray) = group.stray() {
+                return Err(Problem::new(Kind::Conflict, "left_out", format!("{} would stay behind", stray.name))
+                    .because("it has joined the group while the group's other disks admit no guest here")
+                    .next("remove its label; or first promote those disks here, or remove them if they are old copies"));
+            }
+            if group.lacks_claim(&self.site) {
+                self.claim(group)?;
+            }
+            self.await_unused(group)
+        })?;
         self.finish("demote", groups, |group| {
             self.close(group)?;
             if group.side() == MirrorSide::Standby || group.handed_over_in(&self.site).is_some() {
@@ -41,7 +53,7 @@ impl Mirrors<'_> {
 
     /// Opens the groups to guests. Without `force`, none is opened unless all have everything that was written.
     pub fn promote(&self, choice: Choice, force: bool) -> Result<Vec<GroupStatus>> {
-        let Survey { groups, store } = self.chosen(choice)?;
+        let Survey { groups, store, .. } = self.chosen(choice)?;
         let tolerate = |outcome: Result<()>| match outcome {
             Err(problem) if force => {
                 self.remark(format!("going on, although {problem}"));
@@ -58,16 +70,26 @@ impl Mirrors<'_> {
             }
             if force { Ok(()) } else { self.check_nothing_is_lost(group) }
         })?;
-        self.finish("promote", groups, |group| {
+        let is_missing = |it: &Group| it.side() == MirrorSide::Standby && it.point().is_none();
+        let (missing, groups): (Vec<_>, Vec<_>) = groups.into_iter().partition(is_missing);
+        let promoted = self.finish("promote", groups, |group| {
             self.again_on_conflict(group, |group| self.open_to_guests(group))?;
             // Otherwise the runner does that, once it can.
             if store.is_ok() { tolerate(self.claim(group)) } else { Ok(()) }
-        })
+        });
+        let missed = self.for_each("promote", missing, |group| Err(never_arrived(group)));
+        let promoted = promoted?;
+        match missed {
+            Err(problem) if !promoted.is_empty() => {
+                Err(problem.because("all other groups have been promoted"))
+            }
+            missed => missed.map(|_| promoted),
+        }
     }
 
     /// Makes groups that have lost to the other site its standbys, at the newest point that both have.
     pub fn rejoin(&self, choice: Choice, force: bool) -> Result<Vec<GroupStatus>> {
-        let Survey { mut groups, store } = self.chosen(choice)?;
+        let Survey { mut groups, store, .. } = self.chosen(choice)?;
         store?;
         // Groups that the other site has not taken over go on as they are.
         let has_lost = |it: &Group| {
@@ -111,10 +133,48 @@ impl Mirrors<'_> {
             demoted.into_iter().partition(|disk| common.is_some_and(|point| has(disk, point)));
         for (disks, point) in [(based, common), (others, None)] {
             if !disks.is_empty() {
-                self.mark(group, &disks, (term, MirrorSide::Standby), point)?;
+                self.make_standby(group, &disks, term, point)?;
             }
         }
         self.withdraw(group)
+    }
+
+    /// Returns demoted disks to the point. The cluster refuses that if one has been opened since its last snapshot, as by an
+    /// export, since it cannot tell a reader from a writer. So this takes another, and keeps it if it has other data.
+    pub(super) fn make_standby(
+        &self,
+        group: &mut Group,
+        disks: &[Disk],
+        term: u32,
+        point: Option<MirrorPoint>,
+    ) -> Result<()> {
+        match self.mark(group, disks, (term, MirrorSide::Standby), point) {
+            Err(problem) if problem.code == "diverged" => {}
+            outcome => return outcome,
+        }
+        let name = format!("diverged.{}.{}", group.mark().map_or(0, |mark| mark.term), now_ms());
+        let names = vec![disks.iter().map(Disk::exact_name).collect()];
+        summarise(self.backups.take(self.cluster, &name, names, SNAPSHOT_PATIENCE)?, self.backups.watcher)?;
+        let mut needless = Vec::new();
+        for disk in disks {
+            if point.and_then(|point| self.is_same_as(group, point, disk, &name)) == Some(true) {
+                needless.push(disk.exact_name());
+            } else {
+                self.remark(format!("{}@{name} keeps what the disk has now", disk.name));
+            }
+        }
+        let marked = self.mark(group, disks, (term, MirrorSide::Standby), point);
+        needless.iter().try_for_each(|disk| self.cluster.admin().remove_snapshot(disk, &name).map(drop))?;
+        marked
+    }
+
+    /// Whether the disk's snapshot `name` has the same data as the point, whose snapshot is going to stay.
+    fn is_same_as(&self, group: &Group, point: MirrorPoint, disk: &Disk, name: &str) -> Option<bool> {
+        let disk = self.cluster.admin().disk(&disk.exact_name()).ok()?;
+        let (base, new) =
+            (group.snapshot_at(&disk, point)?, disk.snapshots.iter().find(|it| it.name == name)?);
+        let exported = self.cluster.export(&disk, new, Some((base, None)), &mut io::sink()).ok()?;
+        Some(exported.checksum.to_string() == *base.checksum.as_ref()?)
     }
 
     /// Only spares the operator a mirror of which some groups are demoted.
@@ -187,6 +247,8 @@ impl Mirrors<'_> {
                 }
                 "one of its disks has been removed here, or has lost its label"
             }
+            _ if group.has_ended() => "its source has no disk of it any more, so this is an old copy",
+            _ if group.disks.is_empty() => "the other site has it, and this one has none of its disks",
             _ => "the source has not been demoted, or its last point has not arrived",
         };
         Err(Problem::new(Kind::Unsafe, "not_demoted", "writes could be lost")
@@ -270,6 +332,14 @@ impl Mirrors<'_> {
     ) -> Result<Vec<GroupStatus>> {
         Ok(self.for_each(verb, groups, step)?.iter().map(|group| self.status_of(group)).collect())
     }
+}
+
+fn never_arrived(group: &Group) -> Problem {
+    no_point().next(format!(
+        "paddock disk clone gets at any disk that has arrived; if the source is gone for good, remove those disks, \
+         and the store's folder {}",
+        group.folder()
+    ))
 }
 
 pub(super) fn no_point() -> Problem {

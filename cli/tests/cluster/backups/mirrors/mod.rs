@@ -1,5 +1,6 @@
 //! `paddock mirror` between two real clusters.
 
+mod endings;
 mod faults;
 mod surprises;
 
@@ -27,6 +28,7 @@ const BLOCKS: u64 = 256;
 /// What `mirror status --json` says of a group.
 #[derive(Debug, Deserialize)]
 struct Group {
+    group: String,
     state: String,
     term: u32,
     disks: Vec<String>,

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use paddock_membership::CopyId;
+
 use super::{Counter, admits_a_guest, group, link, moment_of, rehearsed_moment, sync};
 use crate::backups::points::{objects, refused};
 use crate::backups::{MIB, bash, contents};
@@ -9,7 +11,7 @@ use crate::nbd::small_cluster;
 use crate::rig::{Rig, succeed, until};
 
 /// The store is the folder `store` of the source.
-fn sites() -> (Rig, Rig) {
+pub(super) fn sites() -> (Rig, Rig) {
     let (a, b) = (small_cluster(1), small_cluster(1));
     link([&a, &b], "", a.dir().join("store").to_str().unwrap(), bash);
     (a, b)
@@ -22,7 +24,7 @@ fn heal(source: &Rig, standby: &Rig) {
     sync(source, standby);
 }
 
-fn shell(rig: &Rig, script: &str) -> String {
+pub(super) fn shell(rig: &Rig, script: &str) -> String {
     succeed(&mut bash(rig, script))
 }
 
@@ -155,6 +157,29 @@ fn a_demoted_group_sends_no_point_that_lacks_one_of_its_disks() {
     a.run("mirror demote dr");
     b.run("mirror promote dr");
     assert_eq!(moment_of(&b, ""), 5);
+}
+
+#[test]
+fn a_site_follows_although_its_demoted_disks_were_opened_and_keeps_only_what_was_written() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    a.run("mirror demote dr");
+    shell(&a, "paddock disk export data data.raw");
+    // No command writes to a demoted disk, but the cluster would let one.
+    a.client(&CopyId(7).export_name("log")).write(MIB as u64, &[9; 512]).unwrap();
+    until("both are closed", || a.admin().disks().unwrap().iter().all(|it| !it.in_use));
+    b.run("mirror promote dr");
+    Counter::at(&b, 5).count(5);
+
+    sync(&b, &a);
+
+    assert_eq!((&*group(&a).state, rehearsed_moment(&a)), ("standby", 10));
+    let kept = |disk| {
+        let names = a.admin().disk(disk).unwrap().snapshots.into_iter().map(|it| it.name);
+        Vec::from_iter(names.filter(|it| it.starts_with("diverged.")))
+    };
+    assert_eq!(kept("data"), [""; 0]);
+    assert_eq!(contents(&a, &format!("log@{}", kept("log")[0]))[MIB..][..512], [9; 512]);
 }
 
 #[test]
