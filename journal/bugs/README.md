@@ -146,6 +146,7 @@ These files still tell of an open case, which a later design has cured.
 - [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)
 - [A key that came before format 4 closed the way back](key-before-format-4.md)
+- [A command of release 0.3.0 took the drives' key out of a node's credential](old-command-drops-a-node-s-key.md)
 - [The leader asked to be woken in the past, beside a rehearsal](leader-is-due-in-the-past-beside-a-rehearsal.md)
 - [A misled voter outlasted its fork](misled-voter-outlasts-its-fork.md)
 - [QEMU sleeps for a second after a refused reconnection](qemu-sleeps-after-a-refused-reconnection.md)

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_credentials::{Authority, Credential, node_key};
+use paddock_credentials::{Authority, Credential, Role, node_key};
 use paddock_dev::{Fault, Options};
 use paddock_device::StoreFile;
 use paddock_membership::Format;
@@ -124,6 +124,29 @@ fn a_drive_is_refused_untouched_without_its_key_and_opens_with_a_new_credential(
     rig.start(&["n2"]).unwrap();
     rig.settle();
     assert!(!rig.run("epochs --node n1").contains("data missing"));
+}
+
+/// The commands of release 0.3.0 write such credentials.
+#[test]
+fn a_running_node_that_gets_a_credential_without_its_key_still_opens_its_drives_after_a_restart() {
+    let rig = Rig::with(&three_nodes());
+    rig.write_marker();
+    let authority = Authority::load(&rig.dir().join("authority.pem")).unwrap();
+    let renewed = authority.issue(Role::Node, "n2").unwrap().without_node_key();
+    let log = || fs::read_to_string(rig.process("n2").log).unwrap();
+
+    renewed.save(&rig.dir().join("n2/node.pem")).unwrap();
+    until("n2 has the new credential", || log().contains("took up a renewed credential"));
+    rig.stop(&["n2"]).unwrap();
+    rig.start(&["n2"]).unwrap();
+
+    until("n2 has started again", || {
+        assert!(!log().contains("the node's key is missing"), "n2 has lost its key");
+        log().matches("node n2 has started").count() == 2
+    });
+    rig.settle();
+    assert!(!rig.run("epochs --node n1").contains("data missing"));
+    rig.assert_marker_reads();
 }
 
 #[test]

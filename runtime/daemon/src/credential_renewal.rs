@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::DaemonError;
+use crate::drives::keep_key_that_is_dropped;
 use crate::shared::Shared;
 use crate::shutdown::Spawner;
 
@@ -52,6 +53,7 @@ pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, shared: A
                 warn!("keeping the old credential: the new one is not for {old} of this cluster");
             }
             Ok(new) => {
+                keep_key_that_is_dropped(&current, &new, &path);
                 shared.plane.endpoint.renew(&new);
                 info!(serial = new.identity().serial.0, "took up a renewed credential");
                 current = Arc::new(new);

@@ -36,6 +36,19 @@ pub fn node_key_of(credential: &Credential, state_folder: &Path) -> Option<NodeK
     credential.node_key().or_else(|| node_key::load(&own_file(credential, state_folder)).ok())
 }
 
+/// The commands of release 0.3.0 write credentials without the key. If such a one replaces the only file that had the
+/// key, the node could not open its drives at its next start.
+pub(crate) fn keep_key_that_is_dropped(old: &Credential, new: &Credential, credential_file: &Path) {
+    let (Some(key), None) = (old.node_key(), new.node_key()) else { return };
+    if let Err(error) = node_key::save(key, &own_file(new, &state_folder(credential_file))) {
+        warn!(
+            "the new credential lacks the key of this node's drives, which cannot be saved: {error}; \
+             run `paddock credential renew {}` before the node restarts",
+            credential_file.display()
+        );
+    }
+}
+
 /// The host may join another cluster later, or under another name.
 fn own_file(credential: &Credential, state_folder: &Path) -> PathBuf {
     let (name, cluster) = (&credential.identity().name, credential.authority().to_string());

@@ -35,6 +35,7 @@ pub use self::config::DriveConfig;
 pub(crate) use self::drive::{Drive, DriveInput, Totals};
 use self::drive::{OpenDrive, Phase};
 pub(crate) use self::key::KeyKeeper;
+pub(crate) use self::key::keep_key_that_is_dropped;
 pub use self::key::node_key_of;
 pub use self::offer::Offer;
 use self::supervisor::Supervisor;
