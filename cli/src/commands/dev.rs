@@ -13,6 +13,7 @@ use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use super::direct_clients::DirectClients;
 use crate::context::{Context, Outcome, failed, spinner};
 use crate::format::{count, list, parse_capacity, parse_grace, parse_lease, parse_time};
 
@@ -141,9 +142,8 @@ pub(crate) struct Up {
     /// Put each store on a loop device, which `dev down` removes; needs root
     #[arg(long = "loop")]
     on_loop_devices: bool,
-    /// More programs that may open a disk by its plain name, such as python3
-    #[arg(long, env = "PADDOCK_DIRECT_CLIENTS", value_name = "NAMES", value_delimiter = ',')]
-    direct_clients: Vec<String>,
+    #[command(flatten)]
+    direct_clients: DirectClients,
     /// Return once I/O works, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -241,9 +241,7 @@ impl Up {
             drives,
             capacity_bytes: capacity,
             on_loop_devices,
-            direct_clients: Vec::from_iter(
-                direct_clients.iter().map(|it| it.trim()).filter(|it| !it.is_empty()).map(str::to_owned),
-            ),
+            direct_clients: direct_clients.names(),
             ..Options::default()
         };
         let program = std::env::current_exe().map_err(failed("system"))?;

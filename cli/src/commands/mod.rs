@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod credential;
 mod dev;
+mod direct_clients;
 mod disk;
 mod disk_creation;
 mod drive;

@@ -19,6 +19,7 @@ use super::service::Service;
 use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute, pool, speed, zone};
 use crate::commands::credential::{IssuedCredential, TokenSource};
+use crate::commands::direct_clients::DirectClients;
 use crate::commands::recovery::WholeCopies;
 use crate::context::{Context, Outcome, failed, spinner};
 use crate::format::{DEFAULT_PORT, parse_address, parse_lease, parse_name, parse_time};
@@ -118,6 +119,8 @@ pub(crate) struct Host {
     /// Where to serve metrics, to anybody, and a node's web page [default: port 7401 of a node on port 7400]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    direct_clients: DirectClients,
     /// Only write the configuration, and leave the service as it is
     #[arg(long)]
     no_start: bool,
@@ -395,7 +398,12 @@ impl Host {
             contacts,
             metrics: self.metrics.map(MetricsAddress::Full).or(usual),
             node,
-            nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), nvme, ..GatewayConfig::default() },
+            nbd: GatewayConfig {
+                socket: Some(absolute(&self.socket)?),
+                nvme,
+                direct_clients: self.direct_clients.names(),
+                ..GatewayConfig::default()
+            },
             ..Config::new(format!("{role}.pem").into())
         })
     }

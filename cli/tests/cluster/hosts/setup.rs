@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use super::{Site, free_address, node_arguments};
+use paddock_daemon::Config;
+
+use super::{Site, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
 
 #[test]
@@ -39,6 +41,20 @@ fn the_service_s_user_can_read_its_configuration_whatever_root_s_umask() {
     succeed(shell.current_dir(site.path("")));
     let mode = |file| site.path(file).metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!([mode("a1/node.toml"), mode("a1/node.pem")], [0o644, 0o600]);
+}
+
+#[test]
+fn a_host_lists_the_direct_clients_that_it_was_set_up_with_and_no_others() {
+    let site = Site::founded_with(|init| _ = init.env("PADDOCK_DIRECT_CLIENTS", "python3, other,"));
+    let site = Site::grow(site, 1);
+    let token = site.run("token create --role gateway");
+    site.run_with(&token, &format!("{} --direct-clients backup", join_gateway("g1")));
+    site.run_with(&token, &join_gateway("g2"));
+
+    let listed = |file| Config::load(&site.path(file)).unwrap().nbd.direct_clients;
+    assert_eq!(listed("n1/node.toml"), ["python3", "other"]);
+    assert_eq!(listed("g1/gateway.toml"), ["backup"]);
+    assert!(listed("g2/gateway.toml").is_empty());
 }
 
 #[test]
