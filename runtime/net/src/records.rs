@@ -186,3 +186,263 @@ impl Key {
         end.map(|end| (padded[end], &padded[..end])).ok_or(LinkError::Malformed)
     }
 }
+
+/// The peer is plain rustls: as a server with each cipher, and as a client.
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::sync::Arc;
+
+    use paddock_credentials::{Authority, NODE_HOST_NAME, Role, provider};
+    use rustls::crypto::CryptoProvider;
+    use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+
+    use super::*;
+    use crate::session::Session;
+
+    struct Setting {
+        client: Arc<ClientConfig>,
+        server: Arc<ServerConfig>,
+        is_dialed: bool,
+    }
+
+    fn settings() -> Vec<Setting> {
+        let credential = Authority::generate().unwrap().issue(Role::Node, "n1").unwrap();
+        let mut all = Vec::new();
+        for cipher in &provider().cipher_suites {
+            let (mut client, usual) = (credential.client_config(), credential.server_config(|_| Ok(())));
+            let only = CryptoProvider { cipher_suites: vec![*cipher], ..CryptoProvider::clone(&provider()) };
+            let builder =
+                ServerConfig::builder_with_provider(only.into()).with_safe_default_protocol_versions();
+            let mut server = builder.unwrap().with_no_client_auth().with_cert_resolver(usual.cert_resolver);
+            (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
+            server.send_tls13_tickets = 0;
+            all.push(Setting { client: client.into(), server: server.into(), is_dialed: true });
+        }
+        let (mut client, mut server) = (credential.client_config(), credential.server_config(|_| Ok(())));
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
+        all.push(Setting { client: client.into(), server: server.into(), is_dialed: false });
+        all
+    }
+
+    struct Pair {
+        own: Session,
+        peer: Connection,
+        received: Vec<u8>,
+    }
+
+    impl Pair {
+        /// The peer's last flight of the handshake is yet to be sent.
+        fn begin(setting: &Setting) -> Self {
+            let (client, server) = (setting.client.clone(), setting.server.clone());
+            let (own, mut peer): (_, Connection) = if setting.is_dialed {
+                (Session::dialed(client, None), ServerConnection::new(server).unwrap().into())
+            } else {
+                let name = NODE_HOST_NAME.try_into().unwrap();
+                (Session::accepted(server), ClientConnection::new(client, name).unwrap().into())
+            };
+            peer.set_buffer_limit(None);
+            let mut pair = Self { own: own.unwrap(), peer, received: Vec::new() };
+            let hello = pair.sent(&[]);
+            pair.receive(&hello).unwrap();
+            pair.send(&[]);
+            pair
+        }
+
+        fn open(setting: &Setting) -> Self {
+            let mut pair = Self::begin(setting);
+            let last_flight = pair.sent(&[]);
+            pair.receive(&last_flight).unwrap();
+            pair.send(&[]);
+            assert!(!pair.own.is_handshaking() && !pair.peer.is_handshaking());
+            pair
+        }
+
+        /// All that the peer has to send, once it has been given this data.
+        fn sent(&mut self, data: &[u8]) -> Vec<u8> {
+            let mut bytes = Vec::new();
+            self.peer.writer().write_all(data).unwrap();
+            while self.peer.wants_write() {
+                self.peer.write_tls(&mut bytes).unwrap();
+            }
+            bytes
+        }
+
+        fn receive(&mut self, mut bytes: &[u8]) -> Result<(), LinkError> {
+            let mut buffer = vec![0; bytes.len() + (32 << 10)];
+            while !bytes.is_empty() {
+                self.own.receive(&mut bytes, &mut buffer, |data| Ok(self.received.write_all(data)?))?;
+            }
+            Ok(())
+        }
+
+        /// Checks that the peer gets the data. Returns how many bytes that took.
+        fn send(&mut self, data: &[u8]) -> usize {
+            let mut bytes = std::mem::take(&mut self.own.unsent);
+            for plain in data.chunks(MAX_PLAIN_BYTES) {
+                let mut out = vec![0; MAX_SEALING_BYTES];
+                let used = self.own.records().seal(&mut out, plain.len(), |it| it.copy_from_slice(plain));
+                bytes.extend_from_slice(&out[..used.unwrap()]);
+            }
+            let (mut rest, mut arrived) = (&bytes[..], Vec::new());
+            while !rest.is_empty() {
+                self.peer.read_tls(&mut rest).unwrap();
+                let count = self.peer.process_new_packets().unwrap().plaintext_bytes_to_read();
+                self.peer.reader().take(count as u64).read_to_end(&mut arrived).unwrap();
+            }
+            assert!(arrived == data);
+            bytes.len()
+        }
+    }
+
+    /// Has a session receive what rustls would never send: records with these contents, which end in their kind and padding.
+    fn forge(setting: &Setting, contents: &[Vec<u8>]) -> (Result<(), LinkError>, Vec<u8>) {
+        let mut pair = Pair::open(setting);
+        let peer = std::mem::replace(&mut pair.peer, Pair::begin(setting).peer);
+        let (mut key, mut bytes) = (Key::new(peer.dangerous_extract_secrets().unwrap().tx), Vec::new());
+        for mut content in contents.iter().cloned() {
+            let [high, low] = u16::try_from(content.len() + TAG_BYTES).unwrap().to_be_bytes();
+            let (header, nonce) = ([DATA, 3, 3, high, low], key.next_nonce());
+            key.cipher.seal_in_place_append_tag(nonce, Aad::from(header), &mut content).unwrap();
+            bytes.extend([&header[..], &content].concat());
+        }
+        (pair.receive(&bytes), pair.received)
+    }
+
+    fn content(kind: u8, data: &[u8], padding: usize) -> Vec<u8> {
+        [data, &[kind], &vec![0; padding]].concat()
+    }
+
+    #[test]
+    fn data_of_any_length_arrives_both_ways_with_the_zeroes_at_its_end() {
+        for mut pair in settings().iter().map(Pair::open) {
+            for length in (1..70).chain(MAX_PLAIN_BYTES - 2..MAX_PLAIN_BYTES + 2).chain([100_000]) {
+                for data in
+                    [vec![0; length], Vec::from_iter([DATA, 0, ALERT].into_iter().cycle().take(length))]
+                {
+                    let bytes = pair.sent(&data);
+                    pair.receive(&bytes).unwrap();
+                    assert!(std::mem::take(&mut pair.received) == data);
+                    pair.send(&data);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn records_and_key_updates_may_be_cut_anywhere() {
+        for mut pair in settings().iter().map(Pair::open) {
+            for cut in 0..=107 {
+                let mut bytes = pair.sent(b"before");
+                pair.peer.refresh_traffic_keys().unwrap();
+                bytes.extend(pair.sent(b" and after the update of a key"));
+
+                let (start, rest) = bytes.split_at(cut);
+                pair.receive(start).unwrap();
+                rest.chunks(1 + cut % 3 * 40).for_each(|part| pair.receive(part).unwrap());
+
+                assert_eq!(std::mem::take(&mut pair.received), b"before and after the update of a key");
+                assert_eq!(pair.send(b"x"), 1 + KEY_UPDATE.len() + 2 * OVERHEAD_BYTES);
+            }
+        }
+    }
+
+    #[test]
+    fn data_that_comes_with_the_end_of_the_handshake_may_be_cut_anywhere() {
+        let setting = settings().pop().unwrap();
+        for from_end in 0..150 {
+            let mut pair = Pair::begin(&setting);
+            let bytes = [pair.sent(b"first"), pair.sent(b", second")].concat();
+
+            let (start, rest) = bytes.split_at(bytes.len() - from_end);
+            pair.receive(start).and_then(|()| pair.receive(rest)).unwrap();
+
+            assert_eq!(pair.received, b"first, second");
+            pair.send(b"answer");
+        }
+    }
+
+    #[test]
+    fn each_key_is_replaced_once_it_has_sealed_its_number_of_records() {
+        for mut pair in settings().iter().map(Pair::open) {
+            let (plain, with_update) = (MAX_PLAIN_BYTES + OVERHEAD_BYTES, MAX_SEALING_BYTES);
+            for expected in
+                [[plain, plain, plain, with_update, plain], [plain, with_update, plain, plain, plain]]
+            {
+                pair.own.records().update_after = 3;
+                assert_eq!([(); 5].map(|()| pair.send(&[7; MAX_PLAIN_BYTES])), expected);
+                assert_eq!(pair.own.records().update_after, RECORDS_PER_KEY);
+            }
+        }
+    }
+
+    #[test]
+    fn no_data_is_passed_on_from_a_flipped_bit_or_a_missing_byte_onwards() {
+        let setting = settings().pop().unwrap();
+        let record_bytes = 3 + OVERHEAD_BYTES;
+        for change in (0..record_bytes).flat_map(|at| (0..=8).map(move |bit| (at, 1_u8.checked_shl(bit)))) {
+            let mut pair = Pair::open(&setting);
+            let mut bytes = [pair.sent(b"one"), pair.sent(b"two"), pair.sent(&[7; 20_000])].concat();
+            match change {
+                (at, Some(bit)) => bytes[record_bytes + at] ^= bit,
+                (at, None) => _ = bytes.remove(record_bytes + at),
+            }
+
+            assert!(pair.receive(&bytes).is_err(), "{change:?}");
+            // A tag's last byte may be the same as the next record's first.
+            assert!(
+                pair.received == b"one" || (change.1.is_none() && pair.received == b"onetwo"),
+                "{change:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn padding_and_empty_records_are_dropped() {
+        for setting in settings() {
+            let empty = vec![content(DATA, &[], 9); MAX_RECORDS_WITHOUT_DATA.into()];
+            let padded = [content(DATA, b"a\0", 1), content(DATA, b"b", MAX_PLAIN_BYTES - 1)];
+
+            let (outcome, received) = forge(&setting, &[&empty[..], &padded, &empty].concat());
+
+            outcome.unwrap();
+            assert_eq!(received, b"a\0b");
+        }
+    }
+
+    #[test]
+    fn a_record_that_breaks_the_protocol_ends_the_session() {
+        let setting = settings().pop().unwrap();
+        for bad in [
+            vec![Vec::new()],
+            vec![vec![0; 100]],
+            vec![content(DATA, &[7; MAX_PLAIN_BYTES + 1], 0)],
+            vec![content(DATA, &[7], MAX_SEALED_BYTES)],
+            vec![content(20, &[1], 0)],
+            vec![content(ALERT, &[2], 0)],
+            vec![content(HANDSHAKE, &[], 0)],
+            vec![content(HANDSHAKE, &[24, 0, 0, 1, 2], 0)],
+            vec![content(HANDSHAKE, &KEY_UPDATE.repeat(2), 0)],
+            vec![content(DATA, &[], 0); usize::from(MAX_RECORDS_WITHOUT_DATA) + 1],
+        ] {
+            let (outcome, received) = forge(&setting, &[bad, vec![content(DATA, b"late", 0)]].concat());
+            assert!(matches!(outcome, Err(LinkError::Malformed)), "{outcome:?}");
+            assert_eq!(received, b"");
+        }
+    }
+
+    #[test]
+    fn an_alert_ends_the_session_after_the_data_before_it_and_says_why() {
+        for setting in settings() {
+            let mut pair = Pair::open(&setting);
+            let last = pair.sent(b"last");
+            pair.peer.send_close_notify();
+            let bytes = [last, pair.sent(&[])].concat();
+            assert!(matches!(pair.receive(&bytes), Err(LinkError::Closed)));
+            assert_eq!(pair.received, b"last");
+
+            let alert = content(ALERT, &[2, paddock_credentials::Denied::REPLACED_ALERT.into()], 3);
+            assert!(forge(&setting, &[alert]).0.unwrap_err().calls_us_replaced());
+        }
+    }
+}
