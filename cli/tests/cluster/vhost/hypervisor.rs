@@ -95,6 +95,15 @@ impl Hypervisor {
         self.read_answer()
     }
 
+    /// The eight bytes at this offset of the device's configuration.
+    pub(super) fn configuration_at(&mut self, offset: u64) -> u64 {
+        // The offset, a length of twelve, no flags, and room for the answer.
+        self.send(GET_CONFIG, &[12 << 32 | offset, 0, 0], None).unwrap();
+        let mut answer = [0; 12 + 24];
+        self.stream.read_exact(&mut answer).unwrap();
+        u64::from_le_bytes(answer[24..32].try_into().unwrap())
+    }
+
     pub(super) fn start_queues(&mut self) -> io::Result<()> {
         self.send(SET_FEATURES, &[self.features | if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
         self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;

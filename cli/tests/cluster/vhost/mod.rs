@@ -45,6 +45,17 @@ fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
 }
 
 #[test]
+fn a_hypervisor_that_counts_the_configuration_from_offset_256_sees_the_disk_s_size() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+
+    assert_eq!([0, 256].map(|offset| hypervisor.configuration_at(offset) * 512), [64 << 20; 2]);
+}
+
+#[test]
 fn a_hypervisor_that_makes_its_interrupts_block_does_not_hang_the_gateway() {
     let rig = small_cluster(1);
     let (mut hypervisor, _) = block_an_interrupt(&rig);

@@ -27,6 +27,8 @@ use crate::queue::{Kick, Queue};
 /// QEMU asks for one queue for each of the guest's processors. Only the queues in use cost anything.
 const MAX_QUEUES: u16 = 256;
 const MAX_REGIONS: usize = 256;
+/// Cloud Hypervisor before version 51 counts the configuration's offsets from here, and would otherwise see an empty disk.
+const CONFIG_ALIAS: u32 = 0x100;
 
 pub(crate) struct Device {
     pub(crate) export: Export,
@@ -206,6 +208,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        let offset = offset.checked_sub(CONFIG_ALIAS).unwrap_or(offset);
         // A newer hypervisor may ask for fields beyond these, which read as zeroes.
         Ok(self
             .config()
