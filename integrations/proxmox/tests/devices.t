@@ -40,6 +40,8 @@ subtest 'a mapped volume follows its VM from another host, and is freed after a 
     $plugin->map_volume('pool', $scfg, $state);
     succeeds('nvme disconnect-all && udevadm settle');
     $plugin->activate_volume('pool', $scfg, $state);
+    like(`paddock attachment list | grep $state`, qr/\A.* host +writer +no .* proxmox\n\z/, "only the VM's token is left");
+    $plugin->deactivate_volume('pool', $scfg, $state);
     succeeds("! paddock attachment list | grep $state");
 };
 
