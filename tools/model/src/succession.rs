@@ -4,9 +4,11 @@
 //! either process may die at any step. The drives count as one, since the rule changes nothing about quorums. The promises
 //! are that a read returns the last acknowledged write, and that no write is acknowledged in a layer that is being sealed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use clap::ValueEnum;
+
+use crate::search::visit_all;
 
 const MAX_WRITES: u8 = 3;
 
@@ -72,19 +74,7 @@ enum Step {
 /// Returns the number of states, or the steps that break a promise.
 pub fn explore(flaw: Option<Flaw>) -> Result<usize, String> {
     let first = World { processes: [Some(Process::default()), None], ..World::default() };
-    let (mut seen, mut due) = (BTreeSet::from([first.clone()]), VecDeque::from([(first, Vec::new())]));
-    while let Some((world, trail)) = due.pop_front() {
-        for step in world.steps() {
-            let mut next = world.clone();
-            let trail = || [trail.as_slice(), &[step]].concat();
-            match next.take(step, |it| flaw == Some(it)) {
-                Some(false) => return Err(format!("{:?}", trail())),
-                Some(true) if seen.insert(next.clone()) => due.push_back((next, trail())),
-                _ => {}
-            }
-        }
-    }
-    Ok(seen.len())
+    visit_all(first, World::steps, |world, step| world.take(step, |it| flaw == Some(it)))
 }
 
 impl World {
