@@ -299,8 +299,11 @@ impl Admissions {
             Obstacle::Unfinished(unfinished) => OpenError::Unfinished { name, unfinished },
             Obstacle::InUse(rival) => {
                 let owner = cx.view.host_name(rival.host);
+                let record = self.status(cx).and_then(|it| it.claimable_record(key));
+                let is_writer = key.is_token() && record.is_some_and(|it| it.role == Role::Writer);
                 match rival.hold {
                     _ if key.is_token() && rival.key.is_alike(key) => OpenError::TokenInUse { name, owner },
+                    _ if is_writer => OpenError::InUse { name, owner },
                     _ if key.is_token() => OpenError::ReadElsewhere { name, owner },
                     _ if rival.key.is_token() => OpenError::HasToken { name, owner },
                     Hold::Suspended | Hold::Running(_) | Hold::Expired => OpenError::Held { name, owner },

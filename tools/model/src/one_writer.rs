@@ -38,6 +38,8 @@ pub enum Flaw {
     FreshTokenRestores,
     /// A migration begins beside a process that has lost the disk.
     LostGuestMigrates,
+    /// The token of a source that has ended works for a new process, beside a standby with another token.
+    SourceStartsAgain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -270,6 +272,7 @@ impl Run {
         let own = writer
             .filter(|it| (it.host, it.pass) == (host, pass) && (pass != Pass::Plain || it.user == Some(id)));
         if let Some(own) = own.filter(|it| it.user.is_none_or(|user| user == id)) {
+            require(own.user.is_some() || standby.is_none() || self.has(Flaw::SourceStartsAgain))?;
             require(!is_loading || own.is_used || self.has(Flaw::FreshTokenRestores))?;
             self.world.writer = Some(new);
             return Some(());
@@ -363,7 +366,9 @@ impl Run {
         if self.world.standby.is_some_and(|it| !is_token || it.pass == writer.pass) {
             self.complete_migration();
         } else {
-            self.end_migration();
+            if self.world.standby.is_none() {
+                self.end_migration();
+            }
             self.world.writer = is_token.then_some(Record { user: None, ..writer });
         }
     }

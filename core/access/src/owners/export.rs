@@ -2,7 +2,7 @@
 //!
 //! A gateway asks this before it reports a connection, and every process asks again when it applies the report.
 
-use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Role};
+use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, LatestClient, Role};
 use paddock_state_base::{Feature, Format, SnapshotId, Token, Unfinished};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position};
@@ -122,6 +122,9 @@ impl<'a> ExportStatus<'a> {
         }
         if let Some(unfinished) = self.disk.unfinished_for(key) {
             return Err(Obstacle::Unfinished(unfinished));
+        }
+        if let Some(standby) = record.and_then(|it| self.rival_of_next_client(it, key)) {
+            return Err(Obstacle::InUse(standby));
         }
         match record.filter(|it| it.state.is_attached()).map(|it| it.role) {
             Some(Role::Reader) if !self.disk.access.allows(self.host) => Err(Obstacle::NotAttached),
@@ -254,6 +257,18 @@ impl<'a> ExportStatus<'a> {
             Some(writer) if writer.protects() => Err(Obstacle::InUse(writer)),
             _ => Ok(Role::Writer),
         }
+    }
+
+    /// The standby that keeps a new client from a writer's token whose last one has gone. That one's guest may have moved,
+    /// and would find its disk changed.
+    fn rival_of_next_client(&self, record: &Attachment, key: Key) -> Option<&'a Attachment> {
+        let has_had_client = (record.role, record.state) == (Role::Writer, KeyState::Idle)
+            && record.latest_client != LatestClient::Unknown;
+        let is_same_process = key.process().is_some() && record.key == key;
+        self.disk
+            .ownership
+            .standby()
+            .filter(|it| has_had_client && !is_same_process && it.state != KeyState::Idle)
     }
 
     /// The attachment for which another host serves the disk, or may be about to.

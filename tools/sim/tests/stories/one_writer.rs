@@ -193,6 +193,32 @@ fn a_token_stays_with_its_source_if_its_migration_fails_or_is_cancelled() {
     cluster.write(source, block, "tuesday");
 }
 
+/// The guest may have moved, and run at the destination without having written.
+#[test]
+fn a_source_s_token_starts_no_new_guest_beside_a_standby_that_has_another_key() {
+    for has_token in [true, false] {
+        let (mut cluster, source, block, keys) = guest_that(Shows::Token, Sim::new());
+        let there = cluster.gateway(2);
+        let key = if has_token {
+            token_in(cluster.issue(there, block, Role::Standby), 2)
+        } else {
+            migrate(&mut cluster, block, Some(there));
+            name_in(2)
+        };
+        let destination = cluster.load_guest(key, there, "web-1").unwrap();
+        cluster.close(source);
+
+        let opened = cluster.open_showing(keys(3), source.gateway, "web-1");
+
+        assert!(matches!(opened, Err(OpenError::InUse { .. })), "{opened:?}");
+        assert_eq!(cluster.read(destination, block), "monday");
+        migrate(&mut cluster, block, None);
+        let guest = cluster.open_showing(keys(4), source.gateway, "web-1").unwrap();
+        cluster.write(guest, block, "tuesday");
+        assert_is_fenced(&mut cluster, destination, block);
+    }
+}
+
 #[test]
 fn a_guest_migrates_to_a_new_process_on_its_own_host() {
     for shows in [Shows::Plain, Shows::Name, Shows::Token] {
