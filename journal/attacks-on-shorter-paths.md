@@ -31,6 +31,7 @@ The successor's clock is 15 s ahead, so it misses a revert that is shorter than 
 
 The story also showed an older loss, which no document had: until that answer, any reverted gateway acknowledges writes that no drive keeps. It is [a known issue](../docs/known-issues/lost-data/reverted-gateway-loses-writes.md).
 A cure would have the gateway await a revert check before it uses a new link, as a drive does. That puts the grantors in the way of every dial, and was not tried.
+[The drives now stop such a gateway](bugs/reverted-gateway-loses-writes.md), which leaves a much narrower issue.
 
 ## What held on real processes
 

@@ -13,7 +13,7 @@ It goes to one more than a majority, and each node prefers other grantors. The r
 The rule is the same. If a majority has heard a heartbeat that the process has forgotten, each of them keeps an id that the process's trail does not cover. Any majority that answers includes one of them, and a check drops nothing from the trail.
 A check does not tell the grantors a watermark, so `AwaitHeartbeat` still hastens a heartbeat.
 
-The model has no reverted hosts that send heartbeats, so the argument above is all the proof there is. Every cluster of format 4 uses checks, however small, so that the simulator's stories and seeds of reverts cover them.
+The argument was [modelled later](#a-model-and-an-attack). Every cluster of format 4 uses checks, however small, so that the simulator's stories and seeds of reverts cover them.
 
 ## What it costs
 
@@ -39,3 +39,16 @@ Among 1,000 nodes, before checks, the grantors' threads were fully busy for 25 s
 | Let resyncs wait for the regular heartbeat | That is up to 1.9 s for each levelling, of the 3 s in which a dead host is to be covered. Not built. |
 | Use checks only among named grantors | No story would have changed, and nearly none would have tested a check. |
 | **A question without a report, to one more than a majority** | Built. |
+
+## A model and an attack
+
+[A model](../tools/model/src/revert_checks.rs) of one node and three grantors visits 28,394 states, and catches five flaws. Its first form, in which every answer could be late by itself, had not ended after 18 GB. So only one message's answers are held up.
+A second reader then compared the checks with the heartbeats of release 0.3.0.
+
+| Attack | Finding |
+| --- | --- |
+| The answers to a check from before the revert arrive after it. | The node served. [That is fixed](bugs/forgotten-check-lets-a-reverted-node-serve.md). |
+| The grantors have restarted, and have only their notes or the log. | A check's answer has both. A story had shown that. |
+| The process has had a successor since the snapshot. | By reading, the answer has what was heard of the ended process, as a heartbeat's has. |
+| Only the grantors' clocks show the revert. | By reading, a check's answers are timed like a heartbeat's, and one fewer than a majority stops the node. Both miss it if some grantors answer twice before the others answer once. |
+| A link is opened after the snapshot, and the revert comes before the next regular heartbeat. | **This is weaker than before.** That link's hastened heartbeat showed such a revert by chance, and a check does not. The promise never covered it, since a write over an older link left no trace either. It remains, and the clocks show it once the node has lost a second. |

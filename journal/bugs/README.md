@@ -86,6 +86,7 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 - [If both drives that acknowledged a write lose it, the older data is read](both-drives-lose-a-write.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [A reverted gateway acknowledged writes that no drive kept](reverted-gateway-loses-writes.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
@@ -492,6 +493,8 @@ These files still tell of an open case, which a later design has cured.
 - [Resuming a roll ends its wave's longer grace](resumed-roll-ends-grace.md)
 - [A resync that once took two seconds for an answer never stored anything again](resync-collapses-on-a-slow-link.md)
 - [A take-over did not wait for a removed node that might still have a lease](retired-node-is-not-waited-for.md)
+- [The answers to a forgotten revert check let a reverted node serve](forgotten-check-lets-a-reverted-node-serve.md)
+- [A source's token started a new guest beside a standby](source-s-token-starts-a-guest-beside-a-standby.md)
 - [A process that found that it was reverted said so in one unconfirmed heartbeat](reverted-process-tells-of-it-only-once.md)
 - [A node that died while a credential was revoked was never reported gone](revocation-hides-a-death.md)
 - [A flood of commands kept a revocation out, and a late one shut a new host out](revocation-is-kept-out-or-comes-late.md)

@@ -142,3 +142,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that failed now and then, by faults of their own](two-races.md)
 - [Three tests that were written and replaced while the large cluster was tuned](renamed-beside-the-runs-at-full-size.md)
 - [The test of the steps for separate hosts follows the new steps](steps-for-separate-hosts.md)
+- [Outranked writes](outranked-writes.md)

@@ -23,6 +23,8 @@ pub enum Output {
         position: Position,
         hint: Option<NodeId>,
     },
+    /// A drive has a write that this gateway has forgotten, so its host was reverted with its memory. End the process.
+    Reverted,
     /// The views must cover this subject, until it is released.
     Hold(Subject),
     Release(Subject),

@@ -197,6 +197,7 @@ impl RunningStep {
                         Written::OnQuorum => Some(StepResult::Copied),
                         Written::Corrupt => return Err(Halt::Wait(WaitReason::SoundCopy)),
                         Written::Nowhere | Written::PerhapsOnMinority => return Err(IoError::NoSpace.into()),
+                        Written::Outranked => unreachable!("a transfer draws no stamp"),
                     }
                 }
             };

@@ -44,7 +44,7 @@ pub enum Exit {
     )]
     Forked,
     #[error(
-        "the voters have heard more from this process than it remembers, so it stops\n  \
+        "the cluster has heard more from this process than it remembers, so it stops\n  \
          cause: its host was reverted to a snapshot together with its memory\n  \
          next:  start it again; a node then rebuilds its data from the other replicas"
     )]

@@ -26,6 +26,7 @@ impl From<Output> for GatewayEffect {
             Output::Propose(event) => Self::ToControl(ControlRequest::Propose(event)),
             Output::Offer(entries) => Self::ToControl(ControlRequest::Offer(entries)),
             Output::Behind { position, hint } => Self::ToControl(ControlRequest::Behind { position, hint }),
+            Output::Reverted => Self::ToControl(ControlRequest::Reverted),
             Output::Hold(subject) => Self::ToControl(ControlRequest::Hold(subject)),
             Output::Release(subject) => Self::ToControl(ControlRequest::Release(subject)),
             Output::Opened { client, result } => Self::Opened { client, result },

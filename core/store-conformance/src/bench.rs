@@ -92,7 +92,7 @@ impl<E: Engine> Bench<E> {
         self.attempt(read(object, range)).map(|done| match done {
             Done::Blocks(blocks) if blocks.has_damage() => Blocks { has_unreadable: false, ..blocks },
             Done::Blocks(blocks) => blocks,
-            Done::Ok => panic!("a read gave no blocks"),
+            Done::Ok | Done::Outranked => panic!("a read gave no blocks"),
         })
     }
 
@@ -105,7 +105,7 @@ impl<E: Engine> Bench<E> {
     ) -> Result<Blocks, OpError> {
         match self.attempt(Op::ReadBeneath { slot, layers: layers.into(), index, range })? {
             Done::Blocks(blocks) => Ok(blocks),
-            Done::Ok => panic!("a read gave no blocks"),
+            Done::Ok | Done::Outranked => panic!("a read gave no blocks"),
         }
     }
 

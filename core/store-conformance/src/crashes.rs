@@ -138,9 +138,12 @@ fn accepted(slot: SlotId, history: &History) -> Vec<(&Op, Option<&Done>)> {
     own.map(|(op, result)| (op, result.as_ref().map(|result| result.as_ref().unwrap()))).collect()
 }
 
-/// Each read saw exactly the operations that were submitted before it.
+/// Each read and each write saw exactly the operations that were submitted before it.
 fn check_reads(slot: SlotId, mut model: SlotModel, history: &History) {
     for (op, done) in accepted(slot, history) {
+        if let Some(done @ (Done::Ok | Done::Outranked)) = done {
+            assert_eq!(*done, model.result_of(op), "{op:?}");
+        }
         model.apply(op);
         if let Some(Done::Blocks(blocks)) = done {
             assert!(model.read(op).as_ref() == Some(blocks), "{op:?} gave {:?}", blocks.spans);
@@ -182,7 +185,7 @@ fn were_never_acknowledged(found: &SlotModel, lost: &[(&Op, Option<&Done>)]) -> 
             (_, None) => true,
             (Op::Barrier | Op::Boot { .. }, _) => !any_change,
             (_, Some(Done::Blocks(blocks))) => found.read(op).as_ref() == Some(blocks),
-            (_, Some(Done::Ok)) => !found.clone().apply(op),
+            (_, Some(Done::Ok | Done::Outranked)) => !found.clone().apply(op),
         }
     })
 }

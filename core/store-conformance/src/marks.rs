@@ -1,6 +1,6 @@
 //! A mark hides data, and never destroys it.
 
-use paddock_store_api::{BlockStore, Op};
+use paddock_store_api::{BlockStore, Done, Op};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, LayerId, SlotId, Version};
 
@@ -58,7 +58,7 @@ pub(crate) fn a_read_beneath_marks_finds_the_highest_older_version_in_any_layer<
     assert!(bench.read_beneath(top, &[3, 2, 1, 0].map(LayerId), THREE) == Ok(expected));
 
     // Older data may also come after its mark.
-    bench.apply(write(top, 0..3, version(1, Data)));
+    assert_eq!(bench.attempt(write(top, 0..3, version(1, Data))), Ok(Done::Outranked));
     let expected = blocks([version(2, Data), version(1, Data), version(1, Data)]);
     assert!(bench.read_beneath(top, &[top.layer], THREE) == Ok(expected));
     assert!(bench.read(top, THREE) == Ok(blocks([version(3, Damaged); 3])));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store_api::{Op, SECTOR_BYTES, crc_neutral_word};
+use paddock_store_api::{Done, Op, SECTOR_BYTES, crc_neutral_word};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DigestKey, Epoch, LayerId, ObjectId,
     ObjectIndex, SlotId, Stamp, Tag, Version,
@@ -64,6 +64,15 @@ impl SlotModel {
             _ => {}
         }
         replaced || before != (self.assignment, self.blocks.len())
+    }
+
+    /// The result of an operation that is no read, and is yet to be applied.
+    pub fn result_of(&self, op: &Op) -> Done {
+        let Op::Write { object, ref blocks, .. } = *op else { return Done::Ok };
+        let is_outranked = |(block, version, _)| {
+            self.version(object, block).outranks_in_generation(tagged(object.index, block, version))
+        };
+        if blocks.iter().any(is_outranked) { Done::Outranked } else { Done::Ok }
     }
 
     fn set(&mut self, block: (ObjectId, u16), old: Version, new: Version) {

@@ -177,7 +177,7 @@ pub(crate) fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it<E: E
     let other = Blocks { data: vec![7; BLOCK_BYTES].into(), ..build(FIRST, true, |_| version(1, Data)) };
     let copy = Op::Write { object, blocks: other, reserve_access: ReserveAccess::Ordinary };
     assert_eq!(bench.attempt(copy), Err(OpError::Corrupt));
-    bench.apply(write(object, 0..1, version(1, Zero)));
+    assert_eq!(bench.attempt(write(object, 0..1, version(1, Zero))), Ok(Done::Outranked));
     assert_eq!(bench.digests(SlotId(0)), damaged, "other data has taken the version's place");
 
     bench.apply(write(object, 0..1, version(1, Data)));

@@ -1,6 +1,6 @@
 //! A version names its data, so no other data can take its place.
 
-use paddock_store_api::{BlockStore, Op, OpError};
+use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::Content::Data;
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, ObjectId, ReserveAccess, SlotId};
 
@@ -54,13 +54,17 @@ pub(crate) fn of_two_writes_under_one_stamp_the_same_one_wins_in_either_order<E:
     let object = object(0, 0, 0);
     let after = |bytes: &[u8]| {
         let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+        let mut outranked = 0;
         for &byte in bytes {
             let blocks = Blocks::fresh(FIRST, version(1, Data).stamp, vec![byte; BLOCK_BYTES].into());
-            bench.apply(write_of(object, blocks));
+            outranked += usize::from(bench.attempt(write_of(object, blocks)).unwrap() == Done::Outranked);
         }
         bench.lose_power();
-        (bench.digests(SlotId(0)), bench.read(object, FIRST).unwrap())
+        ((bench.digests(SlotId(0)), bench.read(object, FIRST).unwrap()), outranked)
     };
-    assert_ne!(after(&[1]).0, after(&[2]).0, "a resync would not see the difference");
-    assert!(after(&[1, 2]) == after(&[2, 1]));
+    assert_ne!(after(&[1]).0.0, after(&[2]).0.0, "a resync would not see the difference");
+    let [(first, outranked_first), (second, outranked_second)] = [after(&[1, 2]), after(&[2, 1])];
+    assert!(first == second);
+    assert_eq!(outranked_first + outranked_second, 1, "the loser is told so if it comes last");
+    assert_eq!(after(&[1, 1]).1, 0, "a write that is sent again outranks itself");
 }

@@ -70,6 +70,13 @@ impl Version {
         (self.stamp, self.tag) == (other.stamp, other.tag)
     }
 
+    /// Whether this is of a higher write than `other`, by the same writer.
+    pub fn outranks_in_generation(self, other: Self) -> bool {
+        other != Self::UNWRITTEN
+            && self.stamp.generation == other.stamp.generation
+            && (self.stamp, self.tag) > (other.stamp, other.tag)
+    }
+
     pub fn has_data(self) -> bool {
         self.content == Content::Data
     }

@@ -24,6 +24,8 @@ pub(super) struct Checks {
     /// For each grantor, when the latest check or heartbeat was sent that it has answered.
     answered: BTreeMap<NodeId, Time>,
     by_majority: Time,
+    /// When the later checks were sent. Only a node with a lease sends any, so these are at most one lease's.
+    unanswered: Vec<Time>,
     /// When the first check was sent that each grantor has left unanswered.
     awaited_since: BTreeMap<NodeId, Time>,
     /// The latest check, until a majority has answered it or all have been asked.
@@ -60,6 +62,7 @@ impl Checks {
         let unasked = asked.split_off(asked.len().min(majority(asked.len()) + 1));
         let widens_at = now + (round_trip * PATIENT_ROUND_TRIPS).clamp(MIN_PATIENCE, MAX_PATIENCE);
         self.open = Some(OpenCheck { sent: now, unasked, widens_at });
+        self.unanswered.push(now);
         self.await_answers(now, &asked);
         asked
     }
@@ -76,6 +79,12 @@ impl Checks {
         self.open.as_ref().map_or(Time::NEVER, |it| it.widens_at)
     }
 
+    /// Whether a revert has taken the check that was sent then. Its answer may be older than the heartbeats that the revert
+    /// has taken too, and would seem to be new once the clock has passed that time again.
+    pub(super) fn is_forgotten(&self, sent: Time) -> bool {
+        sent > self.by_majority && !self.unanswered.contains(&sent)
+    }
+
     /// Notes an answer to a check or a heartbeat. If a majority has now answered a later one than before, returns when
     /// that was sent.
     pub(super) fn add(&mut self, grantor: NodeId, sent: Time, state: &State) -> Option<Time> {
@@ -90,6 +99,7 @@ impl Checks {
         let by_majority = state.by_most_grantors(|node| self.answered.get(&node).copied());
         self.by_majority = by_majority.filter(|&it| it > self.by_majority)?;
         self.open.take_if(|it| it.sent <= self.by_majority);
+        self.unanswered.retain(|&it| it > self.by_majority);
         Some(self.by_majority)
     }
 

@@ -65,6 +65,7 @@ impl Liveness {
         }
         if !self.stops_after(now, grantor, &reply.furthest, reply.stamp, state)
             && self.counts(now, grantor, reply.stamp, state)
+            && !self.checks.is_forgotten(reply.stamp.sent)
         {
             let checked = self.checks.add(grantor, reply.stamp.sent, state);
             self.tell_drives(now, None, checked);

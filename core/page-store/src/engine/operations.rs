@@ -69,7 +69,7 @@ impl Operations<'_> {
             Job::Judge(ref mut read) => return self.judge(read),
         };
         match step {
-            Ok(commit) => self.replies.push(commit, (token, Ok(Done::Ok))),
+            Ok((commit, done)) => self.replies.push(commit, (token, Ok(done))),
             // A loss or an unreadable leaf is recorded before anybody hears of it.
             Err(Stop::Failed(error @ (OpError::LostStamps | OpError::Unreadable))) => {
                 self.replies.push(self.state.awaited(), (token, Err(error)));
@@ -98,14 +98,14 @@ impl Operations<'_> {
         Ok(())
     }
 
-    fn change(&mut self, requester: Requester, op: &Op) -> Step {
+    fn change(&mut self, requester: Requester, op: &Op) -> Result<(u64, Done), Stop> {
         let status = |this: &Self| Status { relies_on: this.relies_on, ..this.state.status().clone() };
-        match *op {
+        let step = match *op {
             Op::Write { object, ref blocks, reserve_access } => {
-                self.write(Claim { requester, reserve_access, object, blocks }, Winner::Higher)
+                return self.write(Claim { requester, reserve_access, object, blocks }, Winner::Higher);
             }
             Op::Replace { object, ref blocks, reserve_access } => {
-                self.write(Claim { requester, reserve_access, object, blocks }, Winner::Given)
+                return self.write(Claim { requester, reserve_access, object, blocks }, Winner::Given);
             }
             Op::Reserve { object, ref versions, reserve_access, until } => {
                 self.reserve(Claim { requester, reserve_access, object, blocks: versions }, until)
@@ -142,12 +142,18 @@ impl Operations<'_> {
             Op::Close => {
                 Ok(self.record(Cause::Operation, Status { is_closed: true, ..self.state.status().clone() }))
             }
-        }
+        };
+        Ok((step?, Done::Ok))
     }
 
-    fn write(&mut self, claim @ Claim { requester, object: id, blocks, .. }: Claim, winner: Winner) -> Step {
-        self.clear_dropped(id)?;
-        let plan = Plan::new(self.state, id, blocks, winner)?;
+    fn write(&mut self, claim: Claim, winner: Winner) -> Result<(u64, Done), Stop> {
+        self.clear_dropped(claim.object)?;
+        let plan = Plan::new(self.state, claim.object, claim.blocks, winner)?;
+        let done = if plan.is_outranked { Done::Outranked } else { Done::Ok };
+        Ok((self.carry_out(claim, plan)?, done))
+    }
+
+    fn carry_out(&mut self, claim @ Claim { requester, object: id, blocks, .. }: Claim, plan: Plan) -> Step {
         if plan.is_empty() {
             self.space.release(requester, id, blocks);
             // The write changes nothing, but the versions that are stored may not be durable yet.

@@ -39,6 +39,8 @@ pub(super) struct Plan {
     new: SmallVec<[Entry; 1]>,
     /// For each block that needs a page, its place in `new`, and the number of its data among the write's.
     pending: SmallVec<[(usize, usize); 1]>,
+    /// See [`Done::Outranked`](paddock_store_api::Done::Outranked).
+    pub(super) is_outranked: bool,
 }
 
 impl Plan {
@@ -60,9 +62,11 @@ impl Plan {
             None => {}
         }
         let (mut new, mut pending, mut nth) = (SmallVec::<[_; 1]>::from_iter(old.iter()), SmallVec::new(), 0);
+        let mut is_outranked = false;
         for (at, version) in (usize::from(written.start - range.start)..).zip(blocks.versions()) {
             let entry = &mut new[at];
             let wins = version > entry.version() || winner == Winner::Given && version != entry.version();
+            is_outranked |= !wins && entry.version().outranks_in_generation(version);
             let mark = entry.mark.filter(|_| !wins);
             if wins || mark.is_some() && !version.is_damaged() && version > entry.stored {
                 *entry = match version.content {
@@ -73,7 +77,7 @@ impl Plan {
             }
             nth += usize::from(version.has_data());
         }
-        Ok(Self { cause: Cause::Operation, id, object, written, range, old, new, pending })
+        Ok(Self { cause: Cause::Operation, id, object, written, range, old, new, pending, is_outranked })
     }
 
     /// Gives blocks new pages and leaves their versions alone. `None` unless they are known to have these entries still.
@@ -101,6 +105,7 @@ impl Plan {
             old,
             new: entries.into(),
             pending,
+            is_outranked: false,
         })
     }
 

@@ -90,7 +90,10 @@ impl Run {
             let model = &mut self.models[op.slot().unwrap().0 as usize];
             match result.map(checked) {
                 Ok(Done::Blocks(blocks)) => assert!(model.read(op) == Some(blocks), "{op:?} is wrong"),
-                Ok(Done::Ok) => _ = model.apply(op),
+                Ok(done) => {
+                    assert_eq!(done, model.result_of(op), "{op:?}");
+                    model.apply(op);
+                }
                 Err(error) => assert_eq!(error, OpError::Full),
             }
         }

@@ -93,6 +93,8 @@ pub enum Progress {
     Pending,
     /// The write cannot reach a quorum, and can be failed as soon as the disk has been attached anew.
     NeedsNewGeneration,
+    /// The write shows that the gateway was [reverted](Written::Outranked).
+    Reverted,
     /// A read gives up its lock and queues for it again. Those that wait go first, because one of them
     /// may be a discard or an overwrite that makes the repair needless.
     StartAgain,
@@ -352,6 +354,11 @@ impl Operation {
             io.note_write(cx, (top, write.index), &write.blocks);
         }
         match (written, write.cause) {
+            // The write must not be acknowledged. Nor may it start again, since its client may have gone on long ago.
+            (Written::Outranked, _) => {
+                self.phase = Phase::NeedsNewGeneration(IoError::Fenced);
+                Progress::Reverted
+            }
             // This copies a version that exists, so it does no harm if it lands late.
             (Written::Corrupt, WriteCause::OptionalRepair) => {
                 self.back_off(cx, WaitReason::SoundCopy);

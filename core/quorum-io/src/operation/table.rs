@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use paddock_gateway_types::{Context, IoError};
+use paddock_gateway_types::{Context, IoError, Output};
 use paddock_membership::Excerpt;
 use paddock_types::{BlockRange, DiskId, DriveId, ObjectIndex, Time};
 use paddock_wire::{FencingToken, Reply};
@@ -334,6 +334,7 @@ impl<S: Copy, J: Copy> Operations<S, J> {
             (Progress::NeedsNewGeneration, IoTarget::Disk(token)) => {
                 self.events.push_back(OperationEvent::NeedsNewGeneration(token))
             }
+            (Progress::Reverted, _) => cx.out.push_back(Output::Reverted),
             (Progress::StartAgain, io_target) => {
                 self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
                 if operation.lock(&mut self.locks) {

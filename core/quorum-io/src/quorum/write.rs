@@ -25,6 +25,8 @@ pub struct QuorumWrite {
     found_corrupt: SmallVec<[DriveId; 2]>,
     /// The drives whose last word was that their fill of the slot does not fit.
     stuck_fills: SmallVec<[DriveId; 2]>,
+    /// A replica keeps a higher version of this generation.
+    is_outranked: bool,
 }
 
 #[derive(Debug)]
@@ -70,13 +72,23 @@ pub enum Written {
     /// Too many replicas have found the data corrupt, and this gateway cannot show that its own copy is sound. An
     /// earlier request may still have been.
     Corrupt,
+    /// A guest's write has the latest stamp that this gateway remembers for its blocks, and yet a replica has a higher version
+    /// of its generation. So the gateway was reverted with its memory, and has forgotten that write (version rule).
+    Outranked,
 }
 
 impl QuorumWrite {
     pub fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
         let stage = Stage::Reserving(ReserveAccess::Ordinary);
-        Self { call, write, stage, found_corrupt: SmallVec::new(), stuck_fills: SmallVec::new() }
+        Self {
+            call,
+            write,
+            stage,
+            found_corrupt: SmallVec::new(),
+            stuck_fills: SmallVec::new(),
+            is_outranked: false,
+        }
     }
 
     pub fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
@@ -90,7 +102,9 @@ impl QuorumWrite {
         if matches!(reply.body, ReplyBody::DoneBesideStuckFill) {
             self.stuck_fills.push(drive);
         }
-        self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
+        let is_outranked =
+            |answer: ReplyBody| answer.is_done().then_some(matches!(answer, ReplyBody::DoneButOutranked));
+        self.is_outranked |= self.call.accept(cx, drive, reply, is_outranked) == Some(true);
     }
 
     /// Sends whatever requests are needed now, and returns the outcome once the write is decided.
@@ -150,6 +164,10 @@ impl QuorumWrite {
     }
 
     fn store(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
+        // A repair or a transfer copies an old version, and may well meet a later one.
+        if self.is_outranked && self.write.cause == WriteCause::Guest {
+            return Some(Written::Outranked);
+        }
         if self.call.replicas().is_write_quorum(|drive| self.call.has_answered(drive)) {
             self.call.hand_off_unanswered(cx, tracker);
             return Some(Written::OnQuorum);

@@ -310,7 +310,7 @@ impl Step {
     ) -> Next {
         let own = match own {
             Ok(Done::Blocks(blocks)) => Some(blocks),
-            Ok(Done::Ok) => unreachable!("a read gave no blocks"),
+            Ok(Done::Ok | Done::Outranked) => unreachable!("a read gave no blocks"),
             Err(OpError::Unreadable) => None,
             Err(error) => return Failure::Store(error).into(),
         };

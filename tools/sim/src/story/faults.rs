@@ -75,6 +75,12 @@ impl Cluster {
         self.release(interception);
     }
 
+    /// Intercepts nothing more, and keeps what has been intercepted until it is released or lost.
+    pub fn hold_back(&mut self, interception: Interception) -> Interception {
+        self.world.interceptors.get_mut(&interception.0).expect("it is still held").from.clear();
+        interception
+    }
+
     /// Ends the interception, and drops the intercepted messages.
     pub fn lose(&mut self, interception: Interception) {
         self.world.interceptors.remove(&interception.0);

@@ -10,7 +10,6 @@ use super::holds_seat;
 use super::proofs::awaits;
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
 use crate::rotten_writes::rot_after_a_take_over;
-use crate::succession::succeed;
 use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
@@ -636,40 +635,36 @@ fn a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_voter
     assert!(cluster.control(reverted).is_none());
 }
 
-/// Reverts the guest's gateway to before two writes. Also returns what keeps its heartbeats from the voters.
-fn revert_the_gateway() -> (Cluster, Guest, Block, Interception) {
+/// The answers to a check from before the write are held up, and come once the node's clock has passed that check's time again.
+#[test]
+fn a_reverted_node_serves_no_new_link_on_the_answers_to_a_check_that_it_has_forgotten() {
     let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
-        let (mut cluster, guest, block) = monday(Sim::new());
+        let (mut cluster, guest, block) = monday(seven_nodes());
         cluster.run_for(cluster.lease() * 2);
+        let node = cluster.replicas(block)[0];
+        cluster.ask_as(guest.gateway, node, RequestBody::AwaitHeartbeat { round: 0 });
+        cluster.run_for(MOMENT / 10);
         (cluster, guest, block)
     });
-    cluster.write(guest, block, "tuesday");
-    cluster.write(guest, block, "wednesday");
-    cluster.run_for(cluster.lease() * 4);
-    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.nodes());
-    cluster.revert(guest.gateway, earlier);
-    (cluster, guest, block, heartbeats)
-}
+    let ([reverted, partner, _], asker) = (cluster.replicas(block), cluster.gateway(2));
+    let ping = |cluster: &mut Cluster| {
+        cluster.begin_ask(asker, reverted, cluster.state().epoch(), RequestBody::Ping);
+        cluster.run_for(MOMENT / 10);
+    };
+    cluster.run_for(MOMENT / 20);
+    let answers = cluster.intercept(Traffic::Heartbeats, &cluster.nodes_but(&[reverted]), &[reverted]);
+    ping(&mut cluster);
+    let answers = cluster.hold_back(answers);
+    cluster.write_to(&[reverted, partner], guest, block, "tuesday");
+    cluster.run_for(cluster.lease() / 8);
+    cluster.answer();
 
-#[test]
-fn the_successor_of_a_reverted_gateway_stops_too() {
-    let (mut cluster, guest, block, heartbeats) = revert_the_gateway();
-    succeed(&mut cluster, block, [guest]);
+    cluster.revert(reverted, earlier);
+    let questions = cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
+    ping(&mut cluster);
+    cluster.release(answers);
 
-    cluster.lose(heartbeats);
-
-    assert!(cluster.comes_within(cluster.lease() / 2, |cluster| cluster.control(guest.gateway).is_none()));
-    cluster.launch(guest.gateway);
-    let guest = cluster.reconnect(guest, "web-1").unwrap();
-    cluster.write(guest, block, "thursday");
-    assert_eq!(cluster.read(guest, block), "thursday");
-}
-
-#[test]
-fn a_reverted_gateway_loses_the_writes_that_it_takes_before_a_heartbeat_is_answered() {
-    let (mut cluster, guest, block, _) = revert_the_gateway();
-    expect_failure("promises 1 and 4", || {
-        cluster.write(guest, block, "thursday");
-        assert_eq!(cluster.read(guest, block), "thursday");
-    });
+    assert!(!cluster.comes_within(MOMENT / 2, Cluster::has_answer), "the node has served the link");
+    cluster.release(questions);
+    assert!(cluster.comes_within(MOMENT, |cluster| cluster.control(reverted).is_none()));
 }
