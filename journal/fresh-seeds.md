@@ -569,3 +569,12 @@ None is a loss or a wrong answer. Each was replayed at the commit that the table
 | 94202612, at 5d420f22 | A full link needs 1.6 s for a read, and the operator changes a weight every 2 s. The read is sent again only when the stale answer frees the window, over a second into the new epoch. So the next epoch overtakes it each time. | The limit of 2 s on the gap before an operator's command. It is a known issue. |
 | 94169036, at 61990452 | Of four nodes, one is too full to fill its seats, and another is destroyed. The third has the only copy, and reads wait. The operator's `accept-loss` frees only another slot. It passes at 5d420f22. | No drive has room for a second copy. It is a known issue. |
 | 94155974, at 724c1fd7 | The same load and changes of weight as in 94202612, with writes. Most reach their replica as the next epoch begins, and one write ends in 18 s. It passes at 5d420f22. | The same limit. |
+
+## Seeds before release 0.4.0
+
+At 72b8e10f, two of the 6,000 seeds from 700,000,000 failed, and one lost a write from both drives.
+
+| Seed | What its trace shows | Verdict |
+| --- | --- | --- |
+| 700000201 | A migration's source ends, and a new VM starts with its token. The destination, which has a name of its own, reads that VM's write. | A wrong answer. [It is fixed](bugs/source-s-token-starts-a-guest-beside-a-standby.md). |
+| 700000020 | The operator gives up two of a slot's drives by name, while the third is out and unverified. A second `accept-loss`, which lists that slot, comes after the state has changed. The trial beside a hung node then begins, and a write waits for that slot. The hung node has no seat in it. | The check's own. The slot rightly waits for an operator, who does nothing during a trial. The check is unchanged. |
