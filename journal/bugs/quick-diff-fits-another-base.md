@@ -21,7 +21,7 @@ A base that was never exported or restored is read once.
 
 `a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was`, `the_diffs_of_an_earlier_release_still_apply_and_still_know_their_base`. The first had made its quick diff after an ordinary one, when the base had a checksum, so it had never tested the option.
 
-## The option was removed, and came back
+## The idle option
 
-Commit b91f196d removed the idle option, which stopped the backups of scripts that still passed it, and gained users nothing. A comparison with the commands of earlier releases showed that before release 0.4.0.
-The option is accepted again, and `a_copy_that_names_its_disk_s_id_takes_no_other_disk_of_that_name` passes it.
+Commit b91f196d removed `--quick`, which no longer did anything. Commit b2e1ad8b accepted it again, for scripts from before release 0.3.0.
+We took that back: the manual of 0.3.0 does not offer the option, and code that only keeps old scripts running is debt. The changelog has the step.

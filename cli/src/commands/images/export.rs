@@ -27,9 +27,6 @@ pub(crate) struct ExportOptions {
     /// An earlier snapshot of the same disk
     #[arg(long, value_name = "SNAPSHOT")]
     pub(super) since: Option<String>,
-    /// Has no effect, since every diff checks its whole base. Scripts from before release 0.3.0 pass it
-    #[arg(long = "quick", requires = "since", hide = true)]
-    _quick: bool,
     // Off by default, because a broken-into writer can make such a snapshot read in two ways. It spares the wait
     // for the comparison. Use it on the writer's host, if that is trusted and the backup cannot wait. The gain
     // was not measured. See journal/bugs/unreconciled-snapshot-reads-two-ways.md.

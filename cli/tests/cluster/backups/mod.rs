@@ -365,7 +365,6 @@ fn a_copy_that_names_its_disk_s_id_takes_no_other_disk_of_that_name() {
 
     assert!(export(&rig, &format!("vm:{vm}@monday -")) == full);
     assert!(export(&rig, &format!("vm:{vm}@tuesday - --since monday")) == diff);
-    assert!(export(&rig, "vm@tuesday - --since monday --quick") == diff, "old scripts pass that option");
     for line in ["export vm:ID@monday -", "export vm:ID@tuesday - --since monday", "export vm:ID -"] {
         assert!(
             feed(&rig, &line.replace("ID", &copy.to_string()), &[]).unwrap_err().contains("no disk named")
