@@ -118,7 +118,11 @@ impl Mirrors<'_> {
         let demoted =
             Vec::from_iter(group.disks.iter().filter(|it| side_of(it) == MirrorSide::Demoted).cloned());
         for disk in &demoted {
-            let name = format!("diverged.{}", disk.mirror.as_ref().map_or(0, |mark| mark.term));
+            let mut name = format!("diverged.{}", disk.mirror.as_ref().map_or(0, |mark| mark.term));
+            // Each group counts its own terms, so a disk that has changed its group may have older data under that name.
+            if disk.snapshots.iter().any(|it| it.name == name) {
+                name = format!("{name}.{}", now_ms());
+            }
             let failures =
                 self.backups.take(self.cluster, &name, vec![vec![disk.exact_name()]], SNAPSHOT_PATIENCE)?;
             summarise(failures, self.backups.watcher)?;

@@ -4,7 +4,7 @@ use std::fs;
 
 use paddock_membership::CopyId;
 
-use super::{Counter, admits_a_guest, group, link, moment_of, rehearsed_moment, sync};
+use super::{Counter, admits_a_guest, group, link, moment_of, place_of, rehearsed_moment, sync};
 use crate::backups::points::{objects, refused};
 use crate::backups::{MIB, bash, contents};
 use crate::nbd::small_cluster;
@@ -140,6 +140,27 @@ fn a_demotion_and_a_mistaken_promotion_can_be_taken_back() {
     sync(&a, &b);
     assert_eq!((rehearsed_moment(&b), moment_of(&b, "@diverged.3")), (15, 11));
     assert!(!admits_a_guest(&b));
+}
+
+#[test]
+fn rejoin_names_the_snapshot_with_the_newest_data_although_an_earlier_group_had_the_same_term() {
+    let (a, b) = sites();
+    let mut guest = Counter::at(&a, 0);
+    guest.count(5);
+    shell(&a, "for it in data log; do paddock disk snapshot $it diverged.1; done");
+    sync(&a, &b);
+    b.run("mirror promote dr --force");
+    guest.count(5);
+    drop(guest);
+
+    let said = shell(&a, "paddock mirror rejoin dr 2>&1");
+
+    let kept = Vec::from_iter(said.lines().filter_map(|it| Some(it.split_once(" keeps what")?.0)));
+    assert_eq!(kept.len(), 2, "{said}");
+    for snapshot in kept {
+        assert_eq!(contents(&a, snapshot)[place_of(10)], 10, "{snapshot}");
+    }
+    assert_eq!(moment_of(&a, "@diverged.1"), 5);
 }
 
 #[test]
