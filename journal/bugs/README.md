@@ -135,6 +135,7 @@ These files still tell of an open case, which a later design has cured.
 - [After an export of a demoted disk, its site did not follow](export-stops-a-demoted-site.md)
 - [`mirror rejoin` named an older snapshot as the one with the disk's data](rejoin-names-an-older-snapshot.md)
 - [An import over NBD believed the holes of another export](import-believes-another-export-s-holes.md)
+- [A policy whose label no disk could have backed nothing up, and nothing warned](policy-with-an-impossible-label.md)
 - [`backup list` called a point unreadable that had just been pruned](list-calls-a-pruned-point-unreadable.md)
 - [A migration's standby was revoked when it closed after losing a connection](standby-is-revoked-by-its-own-close.md)
 - [Fifteen mutants survived](mutants-survive.md)

@@ -42,7 +42,7 @@ impl Label {
     }
 
     /// A filter lists labels with commas between them, and terminals print them.
-    fn is_valid(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         let (key, value) = (self.key(), self.value());
         key.len() <= Self::MAX_KEY_BYTES
             && key.starts_with(|c: char| c.is_ascii_alphanumeric())

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use paddock_admin_types::{Kind, Problem};
+use paddock_membership::Label;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -123,15 +124,23 @@ pub(crate) fn check_selection(
     label: &mut String,
     group_by: &mut Option<String>,
 ) -> std::result::Result<(), String> {
-    *label = Vec::from_iter(label.split(',').map(str::trim)).join(",");
+    let tidy = |term: &str| Vec::from_iter(term.splitn(2, '=').map(str::trim)).join("=");
+    *label = Vec::from_iter(label.split(',').map(tidy)).join(",");
     *group_by = group_by.as_deref().map(|key| key.trim().to_owned());
+    // Such a label would select nothing, and so no disk would ever be overdue.
+    let impossible = label.split(',').find(|term| {
+        let (key, value) = term.split_once('=').unwrap_or((term, ""));
+        !Label::new(key, value).is_valid()
+    });
     // With a dot, one policy's snapshots could pass for another's.
     let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
     if !is_plain || !(1..=32).contains(&name.len()) || name == MANUAL {
         Err(format!("a name has 1 to 32 letters, digits, '-' or '_', and is not {MANUAL:?}"))
     } else if label.is_empty() {
         Err("label is empty; write it as in \"backup=nightly\"".to_owned())
-    } else if group_by.as_ref().is_some_and(|key| key.is_empty() || key.contains(['=', ',', ' '])) {
+    } else if let Some(term) = impossible {
+        Err(format!("no disk can have the label {term:?}; write it as in \"backup=nightly\""))
+    } else if group_by.as_ref().is_some_and(|key| !Label::new(key, "").is_valid()) {
         Err("group_by is the key of one label, as in \"vm\"".to_owned())
     } else {
         Ok(())
@@ -263,12 +272,21 @@ mod tests {
             ("snapshots = 7", "snapshots = 7\nbackups = 0", "at least 1"),
             ("policy.p", "policy.'p.q'", "a name has"),
             ("a=b", " ", "label is empty"),
+            ("a=b", "a: b", "no disk can have the label \"a: b\""),
+            ("a=b", "a=b,", "no disk can have the label \"\""),
+            ("snapshots = 7", "snapshots = 7\ngroup_by = 'vm:'", "group_by is the key"),
             ("key =", "shard = '0/2'\nkey =", "counting from 1"),
             ("[policy", "[s3]\nsecret_access_key = hunter2\n[policy", "line 4"),
         ] {
             let said = parse(&TEXT.replace(right, wrong)).err().unwrap();
             assert!(said.contains(advice) && !said.contains("hunter2"), "{wrong}: {said}");
         }
+    }
+
+    #[test]
+    fn spaces_around_a_label_s_key_and_value_are_no_part_of_them() {
+        let config = parse(&TEXT.replace("a=b", " a = b c , d ")).unwrap();
+        assert_eq!(config.policies["p"].label, "a=b c,d");
     }
 
     #[test]
