@@ -313,4 +313,13 @@ fn check_what_is_installed(host: &Host) {
     assert!(host.run("dpkg --listfiles paddock").contains("/usr/share/man/man1/paddock-node-drain.1.gz"));
     let description: Value = serde_json::from_str(&host.run("cat /usr/share/paddock/openapi.json")).unwrap();
     assert!(description["paths"].is_object());
+    check_the_manual_s_links(host);
+}
+
+/// The pages are written for the source tree, most of which a host does not have.
+fn check_the_manual_s_links(host: &Host) {
+    let folder = "cd /usr/share/doc/paddock";
+    let links = host.run(&format!(r"{folder} && grep -ohP '\]\(\K(?!https?:)[^)#]+' *.md | sort -u"));
+    assert!(links.lines().any(|link| link.ends_with("alerts.yml")), "{links}");
+    host.run_with(&format!("{folder} && xargs ls"), &links);
 }
