@@ -11,7 +11,8 @@ use crate::format::table;
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 A disk admits only the clients that are attached to it. A VM attaches itself by opening a free disk,
-so tokens are optional. With one, the disk is that client's until the token is removed.
+so it needs a token only if it may be saved with its memory, or if the disk is private. With a
+token, the disk is that client's until the token is removed.
 
 Examples:
   paddock attachment create web-1 --host hv-17

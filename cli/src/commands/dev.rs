@@ -71,7 +71,7 @@ pub(crate) enum Command {
     },
     /// Stop every process, and keep the data
     Down(Folder),
-    /// Convert a stopped cluster that the program of commit d397aac3 has made
+    /// Convert a stopped cluster that release 0.1.0 has made
     Upgrade {
         #[command(flatten)]
         folder: Folder,

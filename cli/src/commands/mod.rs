@@ -91,7 +91,7 @@ pub(crate) enum Command {
     /// Set this host up as a node, gateway or admin of a cluster, with a token
     #[command(subcommand)]
     Join(host::Join),
-    /// Convert a stopped node's data from the formats of commit d397aac3
+    /// Convert a stopped node's data from the formats of release 0.1.0
     Upgrade(upgrade::Args),
     /// Make, list and withdraw tokens, with which hosts join
     #[command(subcommand)]

@@ -11,8 +11,8 @@ Example:
   watch paddock top --sort latency
 
 A disk's figures include its snapshots, and its latency is that of a request that still waits if
-that is longer than the mean. Its stall is its longest request of the last hour. A drive's latency is
-the mean over ten seconds, without the network.")]
+that is longer than the mean. Its stall is its longest request of the last hour. A drive's latency
+is the mean over ten seconds, without the network.")]
 pub(crate) struct Top {
     /// The most disks, and the most drives, to list
     #[arg(long, default_value_t = 10, value_name = "COUNT")]
