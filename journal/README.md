@@ -185,6 +185,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |
 | [The outside checks of grantors, stand-ins, successions and encryption](checks-of-grantors-and-stand-ins.md) | What did outside checks find with grantors, stand-ins and encryption? |
 | [The outside checks of pools and the shorter paths](checks-of-pools-and-shorter-paths.md) | What did outside checks find with pools, kept sessions, revert checks and the shorter paths? |
+| [Following the manual word for word](following-the-manual.md) | Do the guides work as written, from the package, from `cargo install` and through an upgrade? |
 | [The outside checks before release 0.4.0](checks-before-release-0-4.md) | What did outside checks find with vhost-user-blk, successions, backups and mirrors? |
 | [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
