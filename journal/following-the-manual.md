@@ -9,6 +9,8 @@ The guests were emulated Linux VMs. Each kept writing random blocks of 256 KiB, 
 - The roll of packaged hosts from 0.3.0, with one guest on a node and one on a gateway, and then `drive encrypt --force` of each drive.
 - A separate gateway beside a node, through a restart of the node and a reinstall of the package.
 - The services for backups, to a folder and to S3, and for mirrors, under the package's units. A mirror was rehearsed, moved, forced back and rejoined.
+- A change of the backups' key, a restore on a new cluster, and a restore with only `age`, `zstd` and `disk import`.
+- A live migration between two gateways, without libvirt.
 - The everyday commands of the guides to operating, drives, snapshots, pools, access and exports, and the runbooks for a failed drive, a blackout, lost data and drives that are set aside.
 
 ## What was wrong
@@ -23,4 +25,4 @@ The guests were emulated Linux VMs. Each kept writing random blocks of 256 KiB, 
 | Status counts a removed node as out, and a drive that is set aside as failed. | The guides say so. Neither counts towards the space. |
 | For seven to ten seconds after a blackout, a node that stays off still counts as up, and status says that every disk is served while reads wait. | A known issue, and a line in the runbook. |
 
-Not tried: a reboot of a whole host, real devices, Ceph's `rbd`, libvirt, live migration, and changing a backup's key.
+Not tried: a reboot of a whole host, real devices, Ceph's `rbd`, and libvirt.
