@@ -14,9 +14,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::added::{DROP, KEEP};
+use crate::numbered_reader;
 
 /// Stored data needs this version of the library's encoding, whichever later ones it gets.
-const NUMBERED: Slim = Slim::new().with_version(Version::Postbag1).with_header(false);
+pub(crate) const NUMBERED: Slim = Slim::new().with_version(Version::Postbag1).with_header(false);
 /// No positional value begins like this, unless with a `u128`. It is a number that overflows, so an older program
 /// refuses what follows.
 const NUMBERED_PREFIX: [u8; 10] = [0xff; 10];
@@ -67,7 +68,7 @@ pub fn append_numbered(value: &impl Serialize, bytes: &mut Vec<u8>) {
 
 /// Reads what [`append_numbered`] has written, and ignores whatever follows.
 pub fn read_numbered<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postbag::from_slice(NUMBERED, bytes).ok()
+    numbered_reader::read(bytes).ok()
 }
 
 /// Appends the positional encoding of the value without its added fields.
