@@ -29,6 +29,7 @@ fn main() {
     let begin =
         Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None, renews: false };
     let end = Command::EndMaintenance { nodes };
+    time_decoding(&cluster.state);
     println!("{:<28}  epochs      kB  apply ms  longest ms  poll ms  stand-ins", "");
 
     let calm = cluster.state.clone();
@@ -39,10 +40,19 @@ fn main() {
     play("the wave stops", &mut cluster, |it| names.iter().map(|name| it.departure(name)).collect());
     let stopped = cluster.state.clone();
     play("another host fails", &mut cluster, |it| vec![it.departure(&format!("n{hosts}"))]);
+    let arrivals = |cluster: &mut Cluster, names: &[String]| {
+        Vec::from_iter(names.iter().map(|name| Event::Arrive(cluster.arrival(name, "").into())))
+    };
+    // Hosts boot at their own pace, so the later ones arrive while the fills of the earlier ones are open.
+    cluster.state = stopped.clone();
+    let mut cost = Cost::default();
+    for some in names.chunks(zone.div_ceil(5)) {
+        let events = arrivals(&mut cluster, some);
+        cost.order(&mut cluster, events);
+    }
+    cost.print("it arrives in five parts", &cluster);
     cluster.state = stopped;
-    play("the wave returns", &mut cluster, |it| {
-        names.iter().map(|name| Event::Arrive(it.arrival(name, "").into())).collect()
-    });
+    play("the wave returns", &mut cluster, |it| arrivals(it, &names));
     play("end", &mut cluster, |it| command(it, end));
     cluster.state = calm;
     play("a zone dies", &mut cluster, |it| names.iter().map(|name| it.departure(name)).collect());
@@ -76,6 +86,17 @@ fn fleet(hosts: usize, drives: usize, zone: usize, disks: usize, nth: Option<usi
     cluster
 }
 
+/// Every start of a node does this.
+fn time_decoding(state: &State) {
+    let bytes = encoding::encode_numbered(state);
+    let time = |_| {
+        let clock = Instant::now();
+        let _decoded: State = encoding::decode(&bytes).unwrap();
+        clock.elapsed()
+    };
+    println!("decoding the state's {} MiB takes {:.0?}", bytes.len() >> 20, (0..3).map(time).min().unwrap());
+}
+
 /// Orders the events, and then what follows from them. Each resync ends at once.
 fn play(what: &str, cluster: &mut Cluster, events: impl FnOnce(&mut Cluster) -> Vec<Event>) {
     let (mut events, mut cost) = (events(cluster), Cost::default());
@@ -88,10 +109,7 @@ fn play(what: &str, cluster: &mut Cluster, events: impl FnOnce(&mut Cluster) -> 
         cost.longest_poll = cost.longest_poll.max(clock.elapsed());
         events.extend(cluster.move_reports());
     }
-    let [apply, longest, poll] =
-        [cost.apply, cost.longest, cost.longest_poll].map(|it| it.as_secs_f64() * 1e3);
-    let (epochs, kilobytes, stand_ins) = (cost.epochs, cost.bytes / 1000, cluster.state.stand_in_count());
-    println!("{what:<28} {epochs:7} {kilobytes:7} {apply:9.1} {longest:11.1} {poll:8.1} {stand_ins:10}");
+    cost.print(what, cluster);
 }
 
 #[derive(Default)]
@@ -105,6 +123,13 @@ struct Cost {
 }
 
 impl Cost {
+    fn print(&self, what: &str, cluster: &Cluster) {
+        let [apply, longest, poll] =
+            [self.apply, self.longest, self.longest_poll].map(|it| it.as_secs_f64() * 1e3);
+        let (epochs, kilobytes, stand_ins) = (self.epochs, self.bytes / 1000, cluster.state.stand_in_count());
+        println!("{what:<28} {epochs:7} {kilobytes:7} {apply:9.1} {longest:11.1} {poll:8.1} {stand_ins:10}");
+    }
+
     /// Puts as many events into each entry as the leader may.
     fn order(&mut self, cluster: &mut Cluster, events: Vec<Event>) {
         let mut events = events.into_iter().peekable();

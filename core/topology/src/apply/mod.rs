@@ -48,7 +48,7 @@ pub struct Scratch {
     /// The gateways that have come or gone. The caller takes them after each event, and reviews their disks.
     pub changed_hosts: Vec<HostChange>,
     move_index: OnceCell<MoveIndex>,
-    move_searches: Cell<usize>,
+    moves_passed_over: Cell<usize>,
     holds_handovers: bool,
     /// How many seats wait for their drives, of nodes whose reservations the entry has ended.
     seats_released: usize,

@@ -1,5 +1,5 @@
-//! Finds the moves that concern a drive. An entry may have the departures or rejoins of hundreds of drives, and a wave
-//! has tens of thousands of moves, so those are visited once for each entry.
+//! Finds the moves that concern a drive. An entry may have the departures or rejoins of hundreds of drives, and a
+//! rebalancing has tens of thousands of moves, so those are visited once for each entry.
 
 use paddock_types::{DriveId, SlotId};
 use rustc_hash::FxHashMap;
@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use super::Change;
 use crate::{Levelling, Move, Topology};
 
-/// Making the index takes about as long as this many searches without it.
-const SEARCHES_BEFORE_INDEX: usize = 32;
+/// Adding a move to the index takes about as long as this many searches take to pass one over.
+const COST_OF_INDEXING: usize = 32;
 
 /// The slots in which each drive has had a part in a move during this entry.
 #[derive(Default)]
@@ -33,9 +33,11 @@ impl Change<'_> {
 
     /// The open moves in which the drive has a part, and perhaps some more, in order of slot.
     pub(super) fn moves_near(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Move)> {
-        let mut slots = if self.scratch.move_searches.replace(self.scratch.move_searches.get() + 1)
-            < SEARCHES_BEFORE_INDEX
-        {
+        // A search passes over only these. The moves of plain absences have an index of their own.
+        let unindexed = self.state.slots.other_move_count();
+        let passed_over = self.scratch.moves_passed_over.get() + unindexed;
+        self.scratch.moves_passed_over.set(passed_over);
+        let mut slots = if passed_over <= COST_OF_INDEXING * (unindexed + self.state.plain_moves()) {
             self.state.moves_of(drive).map(|(slot, _)| slot).collect()
         } else {
             let index = self.scratch.move_index.get_or_init(|| MoveIndex::of(self.state));

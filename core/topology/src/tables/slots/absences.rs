@@ -93,6 +93,10 @@ impl Slots {
         self.moves.iter().map(|(slot, open)| (slot, open.moving()))
     }
 
+    pub(crate) fn other_move_count(&self) -> usize {
+        self.moves.len()
+    }
+
     /// The moves that have all their reports, with those of this table last.
     pub(crate) fn reported_moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
         let plain = (self.plain_move_counts().1 > 0).then(|| self.absent.moves()).into_iter().flatten();
