@@ -97,7 +97,7 @@ impl FormerAddresses {
                 for address in latest.difference(&former).filter(|it| self.contacts.contains(*it)) {
                     let file = self.file.display();
                     info!(
-                        "ignoring the contact {address}, where the cluster has no node any more; {file} records that"
+                        "ignoring the contact {address} while the cluster has no node there; {file} records that"
                     );
                 }
                 former = latest;
