@@ -29,7 +29,7 @@ pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 use service::Unserved;
 pub use space::{Space, Zone};
-pub use stopping::{reason_not_to_stop, relied_on_without};
+pub use stopping::{reason_not_to_reserve, reason_not_to_stop, relied_on_without};
 
 /// Placing a slot takes a draw for each node. Beyond this many, the targets are kept until the placement changes.
 const DRAWS_WORTH_REMEMBERING: usize = 2_000_000;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_membership::{MemberState, Missing, Reports, State, StoreReport, store_of};
+use paddock_membership::{MemberState, Missing, Reports, Spares, State, StoreReport, store_of};
 use paddock_types::{DriveId, GatewayId, NodeId, Peer};
 
 use crate::culprits::Culprits;
@@ -57,6 +57,50 @@ pub fn reason_not_to_stop(
     asked: Duration,
     waited: Duration,
 ) -> Option<String> {
+    reason_beside(Culprits::of(state, reports), &[], state, reports, wave, (asked, waited))
+}
+
+/// The same for a wave that stops only once it has stand-ins. If every slot can have one, a slow node holds it up no longer.
+///
+/// The third replica and the stand-in are then a quorum without the slow node, and the levelling brings that node the writes
+/// that it has missed. Among a thousand hosts one is nearly always slow, so no wave could begin otherwise.
+pub fn reason_not_to_reserve(
+    state: &State,
+    reports: &Reports,
+    wave: &[NodeId],
+    asked: Duration,
+    waited: Duration,
+) -> Option<String> {
+    let (mut culprits, mut slow) = (Culprits::of(state, reports), Vec::new());
+    if !culprits.is_empty() && has_zone_to_spare(state, reports, wave) {
+        slow.append(&mut culprits.slow_ports);
+        slow.extend(culprits.slow_drives.drain(..).map(|it| it.drive.host()));
+    }
+    reason_beside(culprits, &slow, state, reports, wave, (asked, waited))
+}
+
+/// Whether every slot of the wave can have a stand-in outside the wave's zones.
+fn has_zone_to_spare(state: &State, reports: &Reports, wave: &[NodeId]) -> bool {
+    let stopping = || wave.iter().filter_map(|&node| state.member(node));
+    let zones = BTreeSet::from_iter(stopping().map(|member| &member.zone));
+    let mut unfit = state.crowded_nodes(reports, Spares::CROWDED_PERCENT);
+    unfit.extend(state.members().filter(|(_, it)| zones.contains(&it.zone)).map(|(node, _)| node));
+    unfit.sort_unstable();
+    let spares = Spares::of(state, &unfit);
+    BTreeSet::from_iter(stopping().map(|member| member.pool))
+        .into_iter()
+        .all(|it| spares.suit_any_slot_of(it))
+}
+
+/// The writes that only `excused` nodes have missed do not count.
+fn reason_beside(
+    culprits: Culprits,
+    excused: &[NodeId],
+    state: &State,
+    reports: &Reports,
+    wave: &[NodeId],
+    (asked, waited): (Duration, Duration),
+) -> Option<String> {
     let relied_on = relied_on_without(state, wave);
     let describe = |drive| format!("{}, {},", state.drive_name(drive), relied_on[&drive.host()]);
     let others = relied_on.keys().flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
@@ -67,7 +111,6 @@ pub fn reason_not_to_stop(
             return Some(format!("{} is full", describe(*drive)));
         }
     }
-    let culprits = Culprits::of(state, reports);
     let needs_its_links = |peer| match peer {
         Peer::Node(node) if relied_on.contains_key(&node) => true,
         Peer::Node(node) => {
@@ -98,12 +141,14 @@ pub fn reason_not_to_stop(
         return Some(format!("{} is slow, and every write would wait for it", describe(slow.drive)));
     }
     let pools = relied_on.keys().chain(wave).filter_map(|&node| Some(state.member(node)?.pool)).collect();
-    let reports = &without_writes_missed_by(wave, &hints::only_within(pools, state, reports));
+    let reports =
+        &without_writes_missed_by(&[wave, excused].concat(), &hints::only_within(pools, state, reports));
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited, Duration::MAX) {
         return None;
     }
-    if let Some((drive, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
+    let mut needed = stores.iter().filter(|(drive, _)| !excused.contains(&drive.host()));
+    if let Some((drive, _)) = needed.find(|(_, store)| store.slots_behind > 0) {
         return Some(format!("{} has missed writes", describe(*drive)));
     }
     if let Some(gateway) =

@@ -5,7 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
-use paddock_health::{Code, Level, reason_not_to_stop};
+use paddock_health::{Code, Level, reason_not_to_reserve, reason_not_to_stop};
 use paddock_membership::*;
 use paddock_types::{GatewayId, Peer};
 
@@ -105,6 +105,29 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
         cluster.reports.entry(Peer::Gateway(gateway)).or_default().report.gateway.hints_owed = 1;
     };
     assert_eq!(reason(owe_a_hint), "the writes of the gateway g1 do not reach every node");
+}
+
+#[test]
+fn a_slow_node_holds_up_a_reservation_only_if_some_slot_could_have_no_stand_in() {
+    let reasons = |zones, change: fn(&mut Cluster)| {
+        let mut cluster = Cluster::new(zones, zones).with_disks(4);
+        for witness in ["n1", "n3"] {
+            cluster.report(witness).gateway.probed = Probed::default().with_slow([id("n2")]);
+        }
+        cluster.store("n2").slots_behind = 1;
+        let gateway = &mut cluster.report("n3").gateway;
+        (gateway.hints_owed, gateway.missing) = (1, Missing::Only(id("n2")));
+        change(&mut cluster);
+        [reason_not_to_reserve, reason_not_to_stop].map(|reason| {
+            reason(&cluster.state, &cluster.reports, &[id("n1")], seconds(0), seconds(0)).unwrap_or_default()
+        })
+    };
+    let slow = "the link of n2, in another zone, is slow or loses packets, and every write would wait for it";
+    assert_eq!(reasons(4, |_| {}), ["", slow]);
+    assert_eq!(reasons(3, |_| {}), [slow, slow]);
+    assert_eq!(reasons(4, |it| it.store("n4").utilization.objects = 94), [slow, slow]);
+    assert_eq!(reasons(4, |it| it.store("n4").slots_behind = 1)[0], "n4, in another zone, has missed writes");
+    assert_eq!(reasons(5, |it| it.store("n2").utilization.objects = 97)[0], "n2, in another zone, is full");
 }
 
 #[test]

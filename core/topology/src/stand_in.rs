@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_placement::PoolId;
-use paddock_types::{DriveId, Epoch, NodeId, ReserveAccess, Seats, SlotId};
+use paddock_types::{DriveId, Epoch, NodeId, ReserveAccess, SEATS, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -145,6 +145,13 @@ impl Spares {
             taken[seat] = 0..0;
             self.pick_outside(slot, taken)
         })
+    }
+
+    /// Whether each slot of the pool finds a stand-in, whichever two zones its other replicas are in.
+    pub fn suit_any_slot_of(&self, pool: PoolId) -> bool {
+        let drives = self.pools.get(&pool).map_or(&[][..], |range| &self.drives[range.clone()]);
+        let zones = drives.chunk_by(|a, b| self.zones[&a.host()] == self.zones[&b.host()]);
+        zones.count() >= SEATS && !self.damaged.iter().any(|slot| pool.slots().contains(slot))
     }
 
     pub fn is_damaged(&self, slot: SlotId) -> bool {

@@ -158,7 +158,7 @@ pub(super) async fn encrypt(
     // The state does not show a replica that is up and yet misses writes. Those would be left with one copy.
     if force && begun != Some(Conversion::InPlace) {
         let node = MaintenanceReservation { nodes: vec![name.clone()], ..MaintenanceReservation::default() };
-        match await_other_zones(&cluster, &node).await {
+        match await_other_zones(&cluster, &node, paddock_health::reason_not_to_stop).await {
             Err(ApiError(Problem { kind: Kind::Unsafe, cause: Some(cause), .. })) => {
                 return Err(refusal().because(cause).next("paddock status").into());
             }

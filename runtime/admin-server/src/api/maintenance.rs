@@ -8,9 +8,9 @@ use axum::extract::State;
 use paddock_admin_types::{
     Kind, MaintenancePlan, MaintenanceReservation, Problem, StandIns, VoterState, Wave,
 };
-use paddock_health::{Cover, reason_not_to_stop, relied_on_without};
+use paddock_health::{Cover, reason_not_to_reserve, relied_on_without};
 use paddock_membership::words::count;
-use paddock_membership::{Command, MemberState, View};
+use paddock_membership::{Command, MemberState, Reports, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::sleep;
 
@@ -34,6 +34,9 @@ const RELIEF_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Stand-ins come only with an epoch, but a node may become too full to be one without any.
 const STAND_IN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// [`reason_not_to_reserve`], or [`paddock_health::reason_not_to_stop`] for work that waits for no stand-ins.
+type Objection = fn(&paddock_membership::State, &Reports, &[NodeId], Duration, Duration) -> Option<String>;
 
 /// Split the cluster into waves that are safe to stop, one at a time
 #[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = MaintenancePlan)))]
@@ -65,7 +68,7 @@ pub(super) async fn begin(
         })
     };
     // A refusal goes through the log too, so that a repeat gets the first answer, whichever that was.
-    let verdict = match await_other_zones(&cluster, &request).await {
+    let verdict = match await_other_zones(&cluster, &request, reason_not_to_reserve).await {
         Err(ApiError(problem)) if problem.kind == Kind::Unreachable => return Err(problem.into()),
         verdict => verdict,
     };
@@ -122,6 +125,7 @@ async fn await_stand_ins(
 pub(super) async fn await_other_zones(
     cluster: &Cluster,
     request: &MaintenanceReservation,
+    objection: Objection,
 ) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
@@ -140,11 +144,10 @@ pub(super) async fn await_other_zones(
                 .because(format!("{}, {why}, has fallen silent", view.name_of(silent)))
                 .next("paddock wait")
         } else if !request.force
-            && let Some(reason) =
-                reason_not_to_stop(view, reports, &wave, waited, waited_in_all).or_else(|| {
-                    let (&stuck, why) = needed.iter().find(|&(&node, _)| is_stuck(node))?;
-                    Some(format!("{}, a voter {why}, does not write its event log", view.name_of(stuck)))
-                })
+            && let Some(reason) = objection(view, reports, &wave, waited, waited_in_all).or_else(|| {
+                let (&stuck, why) = needed.iter().find(|&(&node, _)| is_stuck(node))?;
+                Some(format!("{}, a voter {why}, does not write its event log", view.name_of(stuck)))
+            })
         {
             refusal(request, MaintenanceReservation::REPLICA_BEHIND)
                 .because(reason)

@@ -1,9 +1,10 @@
 //! Ports that pass everything, but slowly (culprit rule).
 
-use paddock_health::{Code, reason_not_to_stop};
-use paddock_sim::story::{Cluster, HostId, Sim};
+use paddock_health::{Code, reason_not_to_reserve, reason_not_to_stop};
+use paddock_membership::Command;
+use paddock_sim::story::{Cluster, Ending, HostId, Sim, Traffic};
 
-use crate::minutes;
+use crate::{MOMENT, minutes, monday};
 
 const MEGABIT: u64 = 125_000;
 
@@ -51,4 +52,28 @@ fn no_port_is_named_if_all_are_equally_slow() {
         cluster.run_for(cluster.lease());
         assert!(named(&mut cluster).is_empty());
     }
+}
+
+#[test]
+fn with_a_zone_to_spare_a_wave_begins_beside_a_slow_port_and_no_request_waits_for_that() {
+    let probes = paddock_gateway::Tuning::default().probes_per_burst;
+    let sim = Sim::new().nodes(6).zones(6).grace(minutes(3)).tune(|it| it.gateway.probes_per_burst = probes);
+    let (mut cluster, guest, block) = monday(sim);
+    let [stopping, slow, _] = cluster.replicas(block);
+    cluster.limit_speed_of(slow, 10 * MEGABIT);
+    cluster.run_for(minutes(1));
+    assert_eq!(named(&mut cluster), [cluster.member(slow).name.clone()]);
+
+    let (nodes, reports) = (vec![cluster.id(stopping)], cluster.reports(stopping));
+    assert_eq!(reason_not_to_reserve(cluster.state(), &reports, &nodes, cluster.lease(), minutes(2)), None);
+    cluster.command(Command::BeginMaintenance { nodes, lasts: minutes(60), grace: None, renews: false });
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    cluster.stop(stopping, Ending::Goodbye);
+
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[slow]);
+    let asked = cluster.age();
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.write(guest, block, "tuesday");
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    assert!(cluster.age() < asked + MOMENT / 3);
 }
