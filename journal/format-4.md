@@ -35,7 +35,11 @@ These are for 1,000 nodes and 200,000 disks with seven snapshots each. The examp
 MessagePack would not cost that. But it stores the names of variants, so a harmless renaming would make every node's snapshot unreadable, and a test would notice only for the variants in an archive. It also refuses a field that it does not know. Postbag has the one rule that postcard already had: keep the order.
 Postbag was chosen before it was measured, on the guess that a fork of postcard would be about as fast. That was wrong. It passes each byte through a reader for every enclosing struct, and allocates for each struct.
 Encoding the large tables apart was to avoid the first of those. It gained a seventh, and was removed: see the commit "Try encoding the state's large tables apart".
-Only `core/types/src/encoding.rs` names the library, so it can be exchanged until format 4 is released.
+
+**So postbag now only writes, and `numbered_reader.rs` reads the same bytes.** It reads each struct from a slice, and joins the chunks of a long one in place.
+Decoding the 26 MiB of `--example wave` took 2.0 s before, and 0.46 s after. Each is the least of three tries, on a busy machine and without link-time optimisation.
+The price is 300 lines of our own that parse what peers send. Tests hold them to postbag's answer for every value of every byte of a sample.
+Changing the library would have changed the bytes on the last day, for MessagePack's faults above.
 
 A field's number is its place in its struct. Explicit numbers would have meant names for all existing fields, or an attribute on each.
 

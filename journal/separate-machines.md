@@ -78,3 +78,6 @@ A hundred hosts of 8 cores with ten nodes each, and fifty of 4 cores with one ga
 **After the first cures: does an event still tip a host over, and what is the next cost?** The first run lost every event to one or two hosts whose tunnels were full. So the second has 200 storage hosts of 4 cores with five nodes each, which halves the packets in each tunnel for the same cores.
 
 **With all cures: are guests served sooner after a cold start, and does a wave hold at the full rate?** The third run has the second's machines. Its false alarm cuts only the links to the grantors, where the second froze the nodes.
+
+**For the release: does a wave now begin, and do cheaper arrivals and a quicker start shorten the guests' stalls?** One machine shows that the steps cost less, but not whether guests waited for those steps or for the handshakes beside them.
+The fourth run has the third's machines and load, since fewer hosts would not compare, and the first run's fuller ones lost every event to their tunnels. It leaves out the false alarm, the joins and the full rate, for which nothing has changed.
