@@ -76,7 +76,7 @@ codes! {
     DrivesSetAside = "DRIVES_SET_ASIDE", Warning, "export their blocks if you may need them, as the runbook says; then paddock drive release DRIVE";
     OtherHistory = "OTHER_HISTORY", Warning, "stop any of them that runs as a second cluster, and check your disks and snapshots; then paddock accept-loss";
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";
-    LinksSlow = "LINKS_SLOW", Warning, "look at the speed and the error counters of those hosts' ports; stop no other zone until then";
+    LinksSlow = "LINKS_SLOW", Warning, "look at the speed and the error counters of those hosts' ports; until then, stop other zones only with paddock maintenance begin";
     DrivesSlow = "DRIVES_SLOW", Warning, "paddock top, and look at those drives and their hosts; if it lasts, paddock drive replace";
     DrivesFailed = "DRIVES_FAILED", Warning, "paddock drive replace, or paddock drive remove; their copies are made anew meanwhile";
     ServicesDown = "SERVICES_DOWN", Warning, "those hosts' logs say why; each tries again every second, unless another process has its path";

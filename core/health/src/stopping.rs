@@ -19,8 +19,11 @@ pub(crate) fn is_full(store: &StoreReport) -> bool {
     store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT)
 }
 
-/// The present nodes that must do without the wave, each with a few words that say why it is one of them.
-pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'static str> {
+/// Each node with a few words that say why it is one of them.
+type ReliedOn = BTreeMap<NodeId, &'static str>;
+
+/// The present nodes that must do without the wave.
+pub fn relied_on_without(state: &State, wave: &[NodeId]) -> ReliedOn {
     // A node that is out is not reserved, and need not be in the zone of the others.
     let named = || wave.iter().filter_map(|&node| state.member(node));
     let is_all_out = named().all(|member| member.state == MemberState::Out);
@@ -57,13 +60,18 @@ pub fn reason_not_to_stop(
     asked: Duration,
     waited: Duration,
 ) -> Option<String> {
-    reason_beside(Culprits::of(state, reports), &[], state, reports, wave, (asked, waited))
+    let (relied_on, culprits) = (relied_on_without(state, wave), Culprits::of(state, reports));
+    let stores = stores_of(&relied_on, state, reports);
+    lasting_trouble(state, wave, &relied_on, &stores, &culprits)
+        .or_else(|| slowness(state, &relied_on, &culprits))
+        .or_else(|| missed_writes(state, reports, wave, &relied_on, &stores, (asked, waited)))
 }
 
-/// The same for a wave that stops only once it has stand-ins. If every slot can have one, a slow node holds it up no longer.
+/// The same for a wave that stops only once it has stand-ins. If every slot can have one, a replica that is slow or has
+/// missed writes is no reason.
 ///
-/// The third replica and the stand-in are then a quorum without the slow node, and the levelling brings that node the writes
-/// that it has missed. Among a thousand hosts one is nearly always slow, so no wave could begin otherwise.
+/// The third replica and the stand-in are a quorum without it, and the levelling brings it the writes that it has missed.
+/// Among a thousand hosts some are nearly always slow, so no wave could begin otherwise.
 pub fn reason_not_to_reserve(
     state: &State,
     reports: &Reports,
@@ -71,12 +79,12 @@ pub fn reason_not_to_reserve(
     asked: Duration,
     waited: Duration,
 ) -> Option<String> {
-    let (mut culprits, mut slow) = (Culprits::of(state, reports), Vec::new());
-    if !culprits.is_empty() && has_zone_to_spare(state, reports, wave) {
-        slow.append(&mut culprits.slow_ports);
-        slow.extend(culprits.slow_drives.drain(..).map(|it| it.drive.host()));
+    if !has_zone_to_spare(state, reports, wave) {
+        return reason_not_to_stop(state, reports, wave, asked, waited);
     }
-    reason_beside(culprits, &slow, state, reports, wave, (asked, waited))
+    let (relied_on, culprits) = (relied_on_without(state, wave), Culprits::of(state, reports));
+    lasting_trouble(state, wave, &relied_on, &stores_of(&relied_on, state, reports), &culprits)
+        .or_else(|| hints::unheard(state, reports).first().map(|&gateway| misses_a_node(state, gateway)))
 }
 
 /// Whether every slot of the wave can have a stand-in outside the wave's zones.
@@ -92,24 +100,27 @@ fn has_zone_to_spare(state: &State, reports: &Reports, wave: &[NodeId]) -> bool 
         .all(|it| spares.suit_any_slot_of(it))
 }
 
-/// The writes that only `excused` nodes have missed do not count.
-fn reason_beside(
-    culprits: Culprits,
-    excused: &[NodeId],
+/// The reports of those nodes' drives that have slots.
+fn stores_of(relied_on: &ReliedOn, state: &State, reports: &Reports) -> Vec<(DriveId, StoreReport)> {
+    let drives = relied_on.keys().flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
+    let drives = drives.filter(|&drive| state.slot_count(drive) > 0);
+    drives.filter_map(|drive| Some((drive, store_of(reports, drive)?))).collect()
+}
+
+fn describe(state: &State, relied_on: &ReliedOn, drive: DriveId) -> String {
+    format!("{}, {},", state.drive_name(drive), relied_on[&drive.host()])
+}
+
+/// A full drive or a broken link, which a levelling may not get past.
+fn lasting_trouble(
     state: &State,
-    reports: &Reports,
     wave: &[NodeId],
-    (asked, waited): (Duration, Duration),
+    relied_on: &ReliedOn,
+    stores: &[(DriveId, StoreReport)],
+    culprits: &Culprits,
 ) -> Option<String> {
-    let relied_on = relied_on_without(state, wave);
-    let describe = |drive| format!("{}, {},", state.drive_name(drive), relied_on[&drive.host()]);
-    let others = relied_on.keys().flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
-    let others = others.filter(|&drive| state.slot_count(drive) > 0);
-    let stores = Vec::from_iter(others.filter_map(|drive| Some((drive, store_of(reports, drive)?))));
-    for (drive, store) in &stores {
-        if is_full(store) {
-            return Some(format!("{} is full", describe(*drive)));
-        }
+    if let Some(&(drive, _)) = stores.iter().find(|(_, store)| is_full(store)) {
+        return Some(format!("{} is full", describe(state, relied_on, drive)));
     }
     let needs_its_links = |peer| match peer {
         Peer::Node(node) if relied_on.contains_key(&node) => true,
@@ -118,49 +129,54 @@ fn reason_beside(
         }
         Peer::Gateway(_) => true,
     };
-    if let Some((from, to)) = culprits
+    let (from, to) = culprits
         .links
         .iter()
         .copied()
-        .find(|&(from, to)| relied_on.contains_key(&to) && needs_its_links(from))
-    {
-        return Some(format!(
-            "no data passes between {} and {}, {}",
-            state.peer_name(from),
-            state.name_of(to),
-            relied_on[&to]
-        ));
-    }
+        .find(|&(from, to)| relied_on.contains_key(&to) && needs_its_links(from))?;
+    let (from, name) = (state.peer_name(from), state.name_of(to));
+    Some(format!("no data passes between {from} and {name}, {}", relied_on[&to]))
+}
+
+fn slowness(state: &State, relied_on: &ReliedOn, culprits: &Culprits) -> Option<String> {
     if let Some(slow) = culprits.slow_ports.iter().find(|node| relied_on.contains_key(node)) {
         let (name, why) = (state.name_of(*slow), relied_on[slow]);
         return Some(format!(
             "the link of {name}, {why}, is slow or loses packets, and every write would wait for it"
         ));
     }
-    if let Some(slow) = culprits.slow_drives.iter().find(|it| relied_on.contains_key(&it.drive.host())) {
-        return Some(format!("{} is slow, and every write would wait for it", describe(slow.drive)));
-    }
+    let slow = culprits.slow_drives.iter().find(|it| relied_on.contains_key(&it.drive.host()))?;
+    Some(format!("{} is slow, and every write would wait for it", describe(state, relied_on, slow.drive)))
+}
+
+fn missed_writes(
+    state: &State,
+    reports: &Reports,
+    wave: &[NodeId],
+    relied_on: &ReliedOn,
+    stores: &[(DriveId, StoreReport)],
+    (asked, waited): (Duration, Duration),
+) -> Option<String> {
     let pools = relied_on.keys().chain(wave).filter_map(|&node| Some(state.member(node)?.pool)).collect();
-    let reports =
-        &without_writes_missed_by(&[wave, excused].concat(), &hints::only_within(pools, state, reports));
+    let reports = &without_writes_missed_by(wave, &hints::only_within(pools, state, reports));
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited, Duration::MAX) {
         return None;
     }
-    let mut needed = stores.iter().filter(|(drive, _)| !excused.contains(&drive.host()));
-    if let Some((drive, _)) = needed.find(|(_, store)| store.slots_behind > 0) {
-        return Some(format!("{} has missed writes", describe(*drive)));
+    if let Some((drive, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
+        return Some(format!("{} has missed writes", describe(state, relied_on, *drive)));
     }
     if let Some(gateway) =
         hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()
     {
-        return Some(format!(
-            "the writes of the gateway {} do not reach every node",
-            state.host_name(gateway)
-        ));
+        return Some(misses_a_node(state, gateway));
     }
     let name = state.host_name(*unaccounted.first()?);
     Some(format!("the gateway {name} has not said whether its latest writes have reached every node"))
+}
+
+fn misses_a_node(state: &State, gateway: GatewayId) -> String {
+    format!("the writes of the gateway {} do not reach every node", state.host_name(gateway))
 }
 
 /// A write that only the wave has missed is on both other replicas. So a node that is slow or cut off may itself stop.

@@ -126,7 +126,16 @@ fn a_slow_node_holds_up_a_reservation_only_if_some_slot_could_have_no_stand_in()
     assert_eq!(reasons(4, |_| {}), ["", slow]);
     assert_eq!(reasons(3, |_| {}), [slow, slow]);
     assert_eq!(reasons(4, |it| it.store("n4").utilization.objects = 94), [slow, slow]);
-    assert_eq!(reasons(4, |it| it.store("n4").slots_behind = 1)[0], "n4, in another zone, has missed writes");
+    let miss_several = |cluster: &mut Cluster| {
+        cluster.report("n1").gateway.probed = Probed::default();
+        cluster.report("n3").gateway.missing = Missing::default();
+        cluster.store("n4").slots_behind = 1;
+    };
+    let [lenient, strict] = reasons(4, miss_several);
+    assert!(lenient.is_empty() && strict.ends_with("has missed writes"), "{lenient}; {strict}");
+    assert_eq!(reasons(3, miss_several)[0], strict);
+    let break_a_link = |it: &mut Cluster| it.report("n3").gateway.probed = Probed::new([id("n4")], true);
+    assert_eq!(reasons(5, break_a_link)[0], "no data passes between n3 and n4, in another zone");
     assert_eq!(reasons(5, |it| it.store("n2").utilization.objects = 97)[0], "n2, in another zone, is full");
 }
 

@@ -77,3 +77,23 @@ fn with_a_zone_to_spare_a_wave_begins_beside_a_slow_port_and_no_request_waits_fo
     assert_eq!(cluster.read(guest, block), "tuesday");
     assert!(cluster.age() < asked + MOMENT / 3);
 }
+
+#[test]
+fn with_a_zone_to_spare_a_write_that_a_replica_has_missed_outlasts_the_wave_and_one_more_failure() {
+    let sim = Sim::new().nodes(6).zones(6).tune(|it| it.replica.anti_entropy_rest = minutes(600));
+    let (mut cluster, guest, block) = monday(sim.grace(minutes(3)));
+    let [stopping, behind, failing] = cluster.replicas(block);
+    let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &[behind]);
+    cluster.write_to(&[stopping, failing], guest, block, "tuesday");
+
+    let (nodes, reports) = (vec![cluster.id(stopping)], cluster.reports(stopping));
+    assert_eq!(reason_not_to_reserve(cluster.state(), &reports, &nodes, MOMENT, MOMENT), None);
+    cluster.command(Command::BeginMaintenance { nodes, lasts: minutes(60), grace: None, renews: false });
+    cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+    cluster.stop(stopping, Ending::Goodbye);
+    cluster.stop(failing, Ending::PowerLoss);
+
+    assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
+    cluster.lose(cut);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
