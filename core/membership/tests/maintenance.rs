@@ -133,7 +133,7 @@ fn a_slow_node_holds_up_a_reservation_only_if_some_slot_could_have_no_stand_in()
     };
     let [lenient, strict] = reasons(4, miss_several);
     assert!(lenient.is_empty() && strict.ends_with("has missed writes"), "{lenient}; {strict}");
-    assert_eq!(reasons(3, miss_several)[0], strict);
+    assert_eq!(reasons(3, miss_several)[0], "n2, in another zone, has missed writes");
     let break_a_link = |it: &mut Cluster| it.report("n3").gateway.probed = Probed::new([id("n4")], true);
     assert_eq!(reasons(5, break_a_link)[0], "no data passes between n3 and n4, in another zone");
     assert_eq!(reasons(5, |it| it.store("n2").utilization.objects = 97)[0], "n2, in another zone, is full");
