@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::net::Shutdown;
 use std::os::unix::fs::FileExt;
 
 use paddock_client::is_ready;
@@ -128,6 +129,26 @@ fn a_device_that_its_gateway_has_let_go_of_stays_connected_while_another_can_mar
     rig.kill(&["g1"]).unwrap();
     await_hang_up(&mut first.stream);
     await_hang_up(&mut second.stream);
+}
+
+/// The gateway answers that without any I/O, but writes the guest's memory all the same.
+#[test]
+fn a_guest_that_has_only_asked_for_its_serial_number_when_its_socket_closes_is_refused_on_arrival() {
+    const GET_ID: u8 = 8;
+    let (rig, mut guest) = guest_with_data();
+    guest.start_log();
+    guest.queue(false);
+    guest.memory.write_all_at(&[GET_ID], HEADER).unwrap();
+    guest.kick();
+    guest.await_success();
+
+    guest.stream.shutdown(Shutdown::Both).unwrap();
+    let socket = rig.vhost_socket("g1", "vm");
+    until("a new hypervisor has the guest", || guest.reconnect(&socket).is_ok());
+
+    until("the guest is refused", || {
+        fs::read_to_string(rig.process("g1").log).unwrap().contains("may lack data that it has read")
+    });
 }
 
 #[test]

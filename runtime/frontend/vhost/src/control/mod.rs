@@ -210,7 +210,7 @@ impl Control {
         Ok(progress)
     }
 
-    /// Call it before a request's result is written to the guest's memory.
+    /// Call it before the guest can see a request's result.
     pub(crate) fn prepare_answer(&mut self) -> Result<MutexGuard<'_, Device>, VhostError> {
         let device = lock(&self.device);
         if device.log.is_enabled() && !self.are_rings_paused {
