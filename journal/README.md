@@ -189,6 +189,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The outside checks before release 0.4.0](checks-before-release-0-4.md) | What did outside checks find with vhost-user-blk, successions, backups and mirrors? |
 | [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
+| [Attacks on virtqueues, records and the voting pool](attacks-on-virtqueues-records-and-voters.md) | Do odd chains, migrations, forged TLS records or a hand-over of the vote give a wrong answer, and do the real platforms still work? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? *Superseded.* |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? *Superseded.* |
