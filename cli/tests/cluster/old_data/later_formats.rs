@@ -1,4 +1,4 @@
-//! What was stored in formats 2 and 3. If a test here fails, a format has changed: write a migration, and keep the archive.
+//! What was stored in formats 2, 3 and 4. If a test here fails, a format has changed: write a migration, and keep the archive.
 
 use std::{fs, iter};
 
@@ -8,6 +8,7 @@ use paddock_types::{BLOCK_BYTES, DiskId, Epoch, Generation, HistoryMark, NodeId,
 use serde_json::Value;
 
 use super::{ARCHIVES, assert_unchanged, checksum, reserve_addresses, shell, unpack};
+use crate::nbd::small_cluster;
 use crate::rig::{self, MOVED_BYTES, Rig, until};
 
 const REPAIRED_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
@@ -20,6 +21,25 @@ fn all_that_was_stored_in_format_2_opens_whole() {
 #[test]
 fn all_that_was_stored_in_format_3_opens_whole() {
     assert_opens_whole("format-3");
+}
+
+#[test]
+fn all_that_was_stored_in_format_4_opens_whole() {
+    assert_opens_whole("format-4");
+}
+
+/// The store has a full copy and a diff, and its source is gone.
+#[test]
+fn a_mirror_s_store_of_format_4_can_be_promoted_at_a_new_standby() {
+    let source = unpack("format-4");
+    let checksums = fs::read_to_string(source.path().join("checksums")).unwrap();
+    let expected = checksums.lines().find_map(|line| line.strip_prefix("mirrored ")).unwrap();
+    let standby = small_cluster(1);
+
+    standby.run(&format!("mirror follow dr --store {0}/store --key {0}/mirror.key", source.path().display()));
+    standby.run("mirror promote dr --force");
+
+    assert_eq!(checksum(standby.dir(), "mirrored"), expected);
 }
 
 #[test]
@@ -82,11 +102,11 @@ fn assert_opens_whole(archive: &str) {
     assert!(of_project.contains("wide") && !of_project.contains("base"), "{of_project}");
 
     rig.run("trash restore removed");
-    // Such a backup comes back private, so only a node's gateway takes its diffs.
+    // A backup from before format 4 comes back private, so only a node's gateway takes its diffs.
     let at_node = format!("--socket {}", rig.process("n1").socket.display());
     shell(&dir, &format!("$PADDOCK disk import first.full restored {at_node}"));
     shell(&dir, &format!("$PADDOCK disk apply second.diff restored {at_node}"));
-    assert!(rig.admin().disk("restored").unwrap().private);
+    assert_eq!(rig.admin().disk("restored").unwrap().private, archive != "format-4");
     rig.run("disk detach restored --to-anyone");
     assert_eq!(checksum(&dir, "restored@first"), checksum(&dir, "base@first"));
     for disk in ["removed", "restored"] {
@@ -118,6 +138,19 @@ fn the_events_and_the_state_of_format_3_keep_their_digest() {
         assert_eq!(
             digest_after_a_revocation(state, events),
             "RevocationDigest(Some([56, 8d, 68, ca, de, 93, 4a, f1, af, 40, 3e, 52, 1c, 79, e1, bb]))"
+        );
+    }
+}
+
+/// `n7` joined last, so its log begins with a state that has both pools.
+#[test]
+fn the_events_and_the_state_of_format_4_keep_their_digest() {
+    for node in ["n1", "n7"] {
+        let state = stored_state("format-4", node);
+        let events = rare_events_for(&state);
+        assert_eq!(
+            digest_after_a_revocation(state, events),
+            "RevocationDigest(Some([dd, 2a, 9c, 72, 58, 79, 7b, dc, c3, ce, db, 2f, 29, be, d1, 29]))"
         );
     }
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Has the program of commit d397aac3 write the clusters that the tests upgrade. It needs root, for a loop device.
-# Release 0.2.0 writes the cluster `format-2`, and a program of format 3 the cluster `format-3`.
+# Releases 0.2.0, 0.3.0 and 0.4.0 write the clusters `format-2`, `format-3` and `format-4`.
 # Never replace an archive by one from a later program.
 # Usage: make.sh PADDOCK EMPTY_FOLDER [CLUSTERS]
 set -euo pipefail
@@ -11,8 +11,12 @@ dev() { "$paddock" dev "$1" --dir "$dir" "${@:2}"; }
 uri() { echo "nbd+unix:///$1?socket=$dir/${2:-g1}/nbd.sock"; }
 # Runs the commands that follow the export, or else those of the standard input.
 io() { if (($# > 1)); then printf '%s\n' "${@:2}"; else cat; fi | qemu-io -f raw "$(uri "$1")" > "$dir/log"; ! grep failed "$dir/log"; }
-# Every block of the disk differs from all others, and compresses well.
-import() { seq -f "$1 %-4091g" "$2" | cut -c -4095 > "$dir/image" && "$paddock" disk import "$dir/image" "$1"; }
+# Every block of the disk differs from all others, and compresses well. Those after `last_block` are holes.
+import() {
+    seq -f "$1 %-4091g" "${last_block:-$2}" | cut -c -4095 > "$dir/image"
+    truncate --size $(($2 * 4096)) "$dir/image"
+    "$paddock" disk import "$dir/image" "$1"
+}
 # Writes about one in $3 of the disk's first $2 blocks.
 scatter() { for ((n = 0; n < $2; n++)); do ((RANDOM % $3)) || echo "write -P $((RANDOM % 256)) $((n * 4))k 4k"; done | io "$1"; }
 # A guest that writes, and then stays connected until the cluster has stopped.
@@ -144,6 +148,8 @@ unseen() {
 
 format-2() { found; store_format_2; finish; }
 format-3() { found; lose_entries; store_format_2; store_format_3; finish; }
+# Encrypted stores do not compress, so this cluster gets little data.
+format-4() { local last_block=16; found; store_format_2; store_format_3; store_format_4; finish; }
 found() { dev up --nodes 3 --drives 2 --gateways 2 --capacity 64M --grace 17m --hold 9m --detach; }
 
 # One of everything that release 0.2.0 stores.
@@ -219,6 +225,25 @@ store_format_3() {
     checksums private bounded
 }
 
+# What format 4 adds: encrypted drives, pools, and the source of a mirror with its store.
+store_format_4() {
+    dev add --nodes 3 --pool slow
+    "$paddock" wait
+    "$paddock" project quota shop 2T --pool slow
+    "$paddock" disk clone base@first across --pool slow
+    io across 'write -P 40 8k 4k'
+    "$paddock" drive encrypt n3/2 --wait
+
+    import mirrored 16
+    "$paddock" disk label mirrored mirror=dr vm=web
+    mkdir "$dir/store"
+    "$paddock" mirror enable dr --label mirror=dr --group-by vm --lag 1h --store "$dir/store"
+    "$paddock" mirror run --once
+    io mirrored 'write -P 41 4k 4k'
+    "$paddock" mirror run --once
+    checksums across mirrored
+}
+
 # The file `answers` has what the program's commands showed in the end.
 finish() {
     # A later node's event log begins with the whole state, and the others' have the events that led to it.
@@ -256,7 +281,7 @@ for cluster in ${3:-varied full stuck unseen}; do
         openssl x509 -in "$dir/authority.pem" >> "$dir/image"
         cat "$dir/image" > "$file"
     done
-    sed --in-place "s|$dir|@DIR@|g; s|$paddock|paddock|" "$dir"/{cluster.json,admin.toml,*/*.toml}
+    sed --in-place "s|$dir|@DIR@|g; s|$paddock|paddock|" "$dir"/{cluster.json,*.toml,*/*.toml}
     tar --create --xz --sparse --file "$archives/$cluster.tar.xz" --directory "$dir" --owner 0 --group 0 \
         --exclude image --exclude '*log' --exclude '*.sock' --exclude '*notes-*' .
 done
