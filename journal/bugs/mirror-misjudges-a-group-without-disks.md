@@ -27,3 +27,8 @@ Three further rules follow from it:
 
 The standby deletes nothing for an end, and `promote --group NAME --force` still opens the old copy.
 A standby cannot know of a group that no runner and no `demote` has seen. The tests are in `cli/tests/cluster/backups/mirrors/endings.rs`. The notes' rules were not modelled.
+
+## A disk that went during a promotion
+
+`promote` checked that a group was whole only before its first attempt. If a disk was then removed, or a runner applied an older point of that disk's former group to it, the second attempt opened the other disks and succeeded, with only a remark.
+The random run showed that for a lone disk, where it was refused. Each attempt now checks again. Test: `a_promotion_during_which_the_group_loses_a_disk_is_refused`.

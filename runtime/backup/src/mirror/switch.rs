@@ -61,6 +61,7 @@ impl Mirrors<'_> {
             }
             outcome => outcome,
         };
+        let check = |group: &Group| if force { Ok(()) } else { self.check_nothing_is_lost(group) };
         if groups.iter().any(|group| group.side() != MirrorSide::Source) {
             tolerate(store.clone())?;
         }
@@ -68,12 +69,13 @@ impl Mirrors<'_> {
             if group.side() != MirrorSide::Source && store.is_ok() {
                 tolerate(self.take_what_is_stored(group))?;
             }
-            if force { Ok(()) } else { self.check_nothing_is_lost(group) }
+            check(group)
         })?;
         let is_missing = |it: &Group| it.side() == MirrorSide::Standby && it.point().is_none();
         let (missing, groups): (Vec<_>, Vec<_>) = groups.into_iter().partition(is_missing);
         let promoted = self.finish("promote", groups, |group| {
-            self.again_on_conflict(group, |group| self.open_to_guests(group))?;
+            // An attempt may have failed because the group has lost a disk since it was checked.
+            self.again_on_conflict(group, |group| check(group).and_then(|()| self.open_to_guests(group)))?;
             // Otherwise the runner does that, once it can.
             if store.is_ok() { tolerate(self.claim(group)) } else { Ok(()) }
         });

@@ -116,6 +116,29 @@ fn a_runner_that_is_paused_at_any_step_across_a_promotion_changes_nothing_and_th
     assert!(calls > 10, "only {calls} calls were seen");
 }
 
+#[test]
+fn a_promotion_during_which_the_group_loses_a_disk_is_refused() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    Counter::at(&a, 0).count(5);
+    a.run("mirror demote dr");
+    b.run("mirror run --once");
+
+    for calls in 0.. {
+        let promotion = executioner.pauses(&mut b.command("mirror promote dr"), calls).unwrap();
+        if group(&b).state == "source" {
+            break;
+        }
+        finish(&b, "disk remove log --with-snapshots --yes");
+        promotion.resume();
+        assert!(!promotion.finish().success(), "after {calls} calls");
+        assert_eq!(group(&b).state, "standby");
+        b.run("trash restore log");
+    }
+
+    assert_eq!(moment_of(&b, ""), 5);
+}
+
 /// A copy of the site's configuration whose store is an empty folder.
 fn without_store(rig: &Rig) -> String {
     let script = r#"mkdir -p empty; sed 's/^store = .*/store = "empty"/' mirror.toml > lost.toml"#;
