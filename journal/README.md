@@ -187,6 +187,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The outside checks of pools and the shorter paths](checks-of-pools-and-shorter-paths.md) | What did outside checks find with pools, kept sessions, revert checks and the shorter paths? |
 | [Following the manual word for word](following-the-manual.md) | Do the guides work as written, from the package, from `cargo install` and through an upgrade? |
 | [The outside checks before release 0.4.0](checks-before-release-0-4.md) | What did outside checks find with vhost-user-blk, successions, backups and mirrors? |
+| [Earlier bugs, upgrades and commands before release 0.4.0](old-bugs-upgrades-and-commands.md) | Do the earlier bugs stay fixed, do formats 1 to 3 upgrade, and do the commands of 0.3.0 still work? |
 | [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
 | [Attacks on virtqueues, records and the voting pool](attacks-on-virtqueues-records-and-voters.md) | Do odd chains, migrations, forged TLS records or a hand-over of the vote give a wrong answer, and do the real platforms still work? |
