@@ -190,6 +190,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Earlier bugs, upgrades and commands before release 0.4.0](old-bugs-upgrades-and-commands.md) | Do the earlier bugs stay fixed, do formats 1 to 3 upgrade, and do the commands of 0.3.0 still work? |
 | [Attacks on the shorter paths](attacks-on-shorter-paths.md) | What did a second reader find in revert checks, the successor's session, TLS records and reads in pieces? |
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
+| [Attacks on mirrors through S3](attacks-on-mirrors-through-s3.md) | What did random moves through a real S3 server, 600 disks and misbehaving NBD servers show? |
 | [Attacks on virtqueues, records and the voting pool](attacks-on-virtqueues-records-and-voters.md) | Do odd chains, migrations, forged TLS records or a hand-over of the vote give a wrong answer, and do the real platforms still work? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? *Superseded.* |
