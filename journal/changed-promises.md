@@ -113,6 +113,7 @@ These limits have grown since `5d420f22` too:
 | V6, V17 | Every program that is not listed is hung up on at its first write after a snapshot. Only a suspected proxy was. | [A gateway no longer guesses](one-writer.md) what is a proxy. | **Weaker** for a script that cannot reconnect, until its program is listed. |
 | V22 | A stream of large requests all but stops for a second or two when its nearest zone stops, and the others are over 10 ms away. | [The window of a link](bugs/link-window-slowed-guests-on-empty-links.md#what-remains) takes the distance for a queue. | **Weaker.** |
 | V22, V25 | The loss of the voting pool stalls the guests of every pool. | All grantors are in one pool. | A limit of a new feature. A cluster with one pool is as before. |
+| V30 | A gateway that is very short of processor time can take one of its threads for hung, and restart. | [A gateway with a hung thread is now replaced](gateway-succession.md) after 3.5 s. | **Weaker** on a starved host. Stronger for a thread that does hang. |
 | V31 | A store's file may take three times its data more, within its capacity and a sixty-fourth of the file system's spare room. | Writes share requests only where free space is in long runs. | **Weaker** by design, for whatever shares that file system. |
 | V35 | Only listed programs may use a disk's plain name. Once the hold is over, a client that only reads also ends an absent client's claim. | The five rules of one writer. | **Weaker** by those two refusals, which replace wrong answers. |
 | V38 | A saved VM needs the token that it ran with, or `disk admit`, even if nobody has had its disk since. | A gateway cannot tell a rightful saved guest from a replaced one. | **Weaker** for a saved VM without a token. Stronger for the data. |
@@ -126,13 +127,14 @@ These limits have grown since `5d420f22` too:
 
 These exceptions are new in the list, but describe faults that were found since, or that the manual stated elsewhere. By reading, 0.3.0 had them too, or was worse:
 
-- V2 and V8: a gateway that is reverted with its memory.
+- V2 and V8: a gateway that is reverted with its memory. That now also takes a write that had reached only one drive.
 - V25: an NBD client that waits for the voters to reconnect.
 - V26: a gateway that is frozen as a whole.
 - V31: a snapshot that keeps its space after a roll-back to it.
 - V35 and V36: two unseen clients with one token.
 - V37: the take-over of a free disk.
 - V44: QEMU before 8.2 and a paused VM.
+- V49: the answers of status that can mislead.
 - V52: a VM that starts just as its node is removed.
 
 V145 to V153 are new, for pools, backups, mirrors, encryption and the replacing of a gateway's process.

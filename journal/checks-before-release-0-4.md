@@ -1,14 +1,20 @@
 # The outside checks before release 0.4.0
 
 This repeats [the outside check](checks-of-format-4.md), by a reviewer who wrote none of the code. It adds vhost-user-blk, backups and mirrors to what the check reaches.
-**No read was wrong, and no acknowledged write was lost.** The builds were optimised without LTO, on a machine whose load was about 100 on 32 cores, so no time here is a benchmark.
+**None of 2,334,511 reads was wrong, and no acknowledged write was lost,** in 206 runs with 5,194,097 requests. 195 runs held. Of the other eleven, five met known issues, three met the check's own faults, and [three are not fully explained](#three-runs-with-mirrors).
+
+The builds were optimised without LTO, on a machine whose load was 100 to 260 on 32 cores, so no time here is a benchmark.
 
 | Commit | Mode | Runs | Held | Requests | Over vhost-user-blk | Reads checked |
 | --- | --- | --- | --- | --- | --- | --- |
 | 72b8e10f | plain, all scenarios | 76 | 73 | 1,382,345 | 294,757 | 630,615 |
 | 72b8e10f | power, all scenarios | 23 | 22 | 635,908 | 111,841 | 249,418 |
+| 72b8e10f | plain, further seeds of new scenarios | 36 | 35 | 1,273,950 | 538,246 | 580,385 |
+| 72b8e10f | power, the same | 27 | 24 | 821,384 | 319,624 | 393,683 |
+| 32c39508, with outranked writes and the mirrors' fixes | plain, 36 of the scenarios | 36 | 35 | 824,341 | 98,441 | 366,121 |
+| 32c39508 | power, 8 of them | 8 | 6 | 256,169 | 16,630 | 114,289 |
 
-The table leaves out some forty trial runs from the porting of the check. Their failures are described below too.
+The table leaves out some forty trial runs from the porting of the check, whose failures are described below too. It also leaves out the runs that were under way when two batches were stopped for lack of processor time.
 
 ## An earlier run, which had no record
 
@@ -46,9 +52,19 @@ The check now notes when each handshake ends, and whom each take-over bars. It e
 
 | Promise | Runs | What happened |
 | --- | --- | --- |
-| V17 | each with 64 connections | The gateway hung up on connections that overwrote each other. That is a known issue. |
-| V6, V7, V23 | power, with an empty or old drive | One drive was emptied, and another node lost power three seconds later. The cluster needed `force-quorum` and `accept-loss`, and guests got `EIO`. That is V6's exception. The command also called off a pending snapshot, which no page had said. [The promises](../docs/promises.md#7-a-bad-drive-tells-no-lies) now do. |
-| None, **new** | one with two backup runners | `backup list` showed a point as `unreadable` while a runner was deleting it. |
+| V17 | both with 64 connections | The gateway hung up on connections that overwrote each other. That is a known issue. |
+| V6, V7, V23, V29, V39, V52 | three power runs | One drive was emptied or old, and another node lost power within five seconds before or after. The cluster needed `accept-loss`, in two runs after `force-quorum`. Guests and a snapshot's reader got `EIO`, or stayed refused. That is V6's exception, and no read before or after was wrong. The command also called off a pending snapshot, which no page had said. [The promises](../docs/promises.md#7-a-bad-drive-tells-no-lies) now do. |
+| None, **new** | one with two backup runners | `backup list` showed a point as `unreadable` while a runner was deleting it. [That is cured](bugs/list-calls-a-pruned-point-unreadable.md). |
+
+## Three runs with mirrors
+
+Three runs of mirrors among random faults failed within the same minutes, while the machine's load was over 200 and the check had ten runs on ten shared cores. None had a wrong read.
+
+- **In two, the standby had not caught up 90 s after the faults (V149).** Its runner had logged no error. In one it was applying a point that was 110 s old. We first guessed that a killed diff had left a disk unfinished for the grace period, but a runner opens a disk before it marks it.
+  The same seeds then ran with a log of the standby's progress, on a load of about 200. A point took up to ten seconds, where the source aims at one a second, and the standby applies every point in turn. It caught up within 50 s each time.
+  So we infer a backlog, and no hang. Status showed `MIRROR_LAGGING`, as promised. That the later runs held is no proof.
+- **In one, the source's cluster was not whole 90 s after the faults (V23).** All nodes were up, and every disk was served. The gateways kept reporting missed writes, status named one node under `LINKS_SLOW`, and some requests took over four seconds.
+  That fits a node that was starved of processor time. The cause is not proven.
 
 ## What the check itself got wrong
 
@@ -59,9 +75,12 @@ No limit or seed has changed, and neither has the checker of histories, which st
 - **Two replicas away.** A write was acknowledged while two of its slot's first three nodes were stopped (V4). The epochs show that the first had got a stand-in before it stopped, so two replicas did run.
   The scenario now asks for the slot's seats in each turn, and judges that turn's writes by those.
 - **A successor whose predecessor was killed** gave up some four seconds later, and the check took that for a crash (V30). It now starts the gateway again, as systemd would.
+- **A guest on vhost-user-blk stayed unserved** after its gateway's restart (V23). The gateway's log said that a saved guest had been loaded. The check's guest asked for the disk's size at every reconnection, and a gateway takes that for a new hypervisor, since QEMU asks only at its start.
+  The guest now does as QEMU does. Only 18 runs of 72b8e10f, and those of 32c39508, had that guest. We did not find out why the gateway let the earlier guest in at all other reconnections.
+- **Both sites of a mirror** have nodes of the same names, so one site's absences were held against the other's writes (V4) in two runs that ended early. Those scenarios no longer judge V4.
 - **The recorder leaked** every buffer, through libnbd's `Buffer`, and took up to 2.9 GiB.
 
-Five of the new tests were seen to fail on planted faults: a guest on vhost-user-blk that skips some writes, a restart in place of a succession, a restore of the wrong point, a forced promotion in place of a planned move, and the plain drives of 0.3.0.
+Six of the new tests were seen to fail on planted faults: a guest on vhost-user-blk that skips some writes, a restart in place of a succession, a restore of the wrong point, a forced promotion in place of a planned move, a node that is said to be in another pool, and the plain drives of 0.3.0.
 
 ## Not reached
 
