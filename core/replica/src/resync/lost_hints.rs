@@ -13,14 +13,9 @@ use std::ops::Bound;
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
 use paddock_types::{DiskId, Epoch, GatewayId, Peer, Position, SlotId, Time};
-use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::unheard_writers::unheard_writer;
-
-/// Looking up one disk's slots takes about as long as passing over this many. When a rack of hypervisors dies, every drive
-/// has thousands of disks to go through while its guests wait, so it then lists its own slots first.
-const ROWS_PER_DISK: usize = 4096;
 
 #[derive(Debug)]
 pub(super) struct LostHints {
@@ -78,10 +73,7 @@ impl LostHints {
     pub(super) fn take_due(&mut self, cx: &mut Context<impl BlockStore>) -> Vec<SlotId> {
         let mut due = Vec::new();
         if self.deadline() <= cx.now {
-            let disks: usize = self.backlogs.values().map(|backlog| backlog.disks.len()).sum();
-            let own = (disks * ROWS_PER_DISK > cx.view.slots.count()).then(|| likely_own_slots(cx));
-            self.backlogs
-                .retain(|&gateway, backlog| !backlog.take_allowed(cx, gateway, own.as_ref(), &mut due));
+            self.backlogs.retain(|&gateway, backlog| !backlog.take_allowed(cx, gateway, &mut due));
             self.resume_at = cx.now + cx.tuning.retry_delay;
         }
         due
@@ -97,20 +89,12 @@ impl LostHints {
     }
 }
 
-/// Every slot that is assigned to this drive, and perhaps a few more. This visits all slots in use.
-fn likely_own_slots(cx: &Context<impl BlockStore>) -> FxHashSet<SlotId> {
-    let moving = cx.view.moves_of(cx.me).map(|(slot, _)| slot);
-    cx.view.slots_of(cx.me).chain(cx.view.stand_in_slots(cx.me)).chain(moving).collect()
-}
-
 impl Backlog {
     /// Moves as many slots to `due` as the gateway's rate limit allows. Returns whether that was all of them.
-    /// A slot that is not in `own` needs no look-up.
     fn take_allowed(
         &mut self,
         cx: &mut Context<impl BlockStore>,
         gateway: GatewayId,
-        own: Option<&FxHashSet<SlotId>>,
         due: &mut Vec<SlotId>,
     ) -> bool {
         loop {
@@ -134,10 +118,7 @@ impl Backlog {
             self.slots = cx.view.disk(disk).map(Disk::slots).unwrap_or_default();
             let is_concerned = |drive| cx.view.drive(drive).is_some_and(|it| Some(it.rejoin_epoch) > since);
             self.slots.retain(|&slot| {
-                let may_be_own = own.is_none_or(|own| own.contains(&slot));
-                debug_assert!(may_be_own || cx.assignment(slot).is_none(), "slot {slot} would get no repair");
-                may_be_own
-                    && cx.assignment(slot).is_some()
+                cx.assignment(slot).is_some()
                     && cx.view.slot(slot).is_some_and(|slot| slot.all_replicas().any(is_concerned))
             });
         }
