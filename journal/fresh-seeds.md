@@ -572,9 +572,13 @@ None is a loss or a wrong answer. Each was replayed at the commit that the table
 
 ## Seeds before release 0.4.0
 
-At 72b8e10f, two of the 6,000 seeds from 700,000,000 failed, and one lost a write from both drives.
+At 72b8e10f, four of the 13,000 seeds from 700,000,000 failed, and two more lost a write from both drives.
+The last row is from a run of the seeds from 710,000,000 with the fix of the first row and [outranked writes](bugs/reverted-gateway-loses-writes.md). That run was stopped early, so its size is unknown.
 
 | Seed | What its trace shows | Verdict |
 | --- | --- | --- |
 | 700000201 | A migration's source ends, and a new VM starts with its token. The destination, which has a name of its own, reads that VM's write. | A wrong answer. [It is fixed](bugs/source-s-token-starts-a-guest-beside-a-standby.md). |
 | 700000020 | The operator gives up two of a slot's drives by name, while the third is out and unverified. A second `accept-loss`, which lists that slot, comes after the state has changed. The trial beside a hung node then begins, and a write waits for that slot. The hung node has no seat in it. | The check's own. The slot rightly waits for an operator, who does nothing during a trial. The check is unchanged. |
+| 700010714 | The operator keeps changing a weight over a link on which a read takes 0.5 to 1 s. The leader leaves 1.2 to 1.4 s between the epochs, and one read has not ended after 20 s, while a few others do. | [The known issue](../docs/known-issues/hangs/weights-starve-a-slow-link.md) of weights, but below the limit of 2 s. Why the leader's gap is too short here was not traced. |
+| 700010896 | A write gets `ENOSPC`, and two of its replicas have refused it as full. It was sent while its gateway's successor had no view. | The check's own. It takes a request's slot from that view, and without one allows no `ENOSPC`. The check is unchanged. |
+| 710000092 | The operator gives a drive up for one slot's loss. It still holds a seat of another slot, whose fill needs the node that the trial then hangs. A read waits. It fails at 72b8e10f too. | The check's own. Two replicas cannot be reached, and the check allows for that only in the slot whose loss was accepted. The check is unchanged. |
