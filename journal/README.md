@@ -200,6 +200,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Runs of the wave](runs-of-the-wave.md), and [earlier ones](earlier-runs-of-the-wave.md) | What did guests see while a zone was away? *Superseded.* |
 | [Runs for speed](runs-for-speed.md) | How did the extent engine compare with Ceph? *Superseded.* |
 | [Separate machines](separate-machines.md) | What do real losses of power, and a real network, show? |
+| [Runs of the release](runs-of-the-release.md) | Which goals does 0.4.0 meet on a quiet machine? |
+| [The earlier benchmarks](earlier-benchmarks.md) | What did every benchmark give before those runs? *Superseded.* |
 | [Runs at scale](runs-at-scale.md) | How did 600 nodes fare, on one machine and on 120? *Superseded.* |
 | [Earlier audits](earlier-audits.md) | What did each run of the audit find? *Superseded.* |
 | [Security in detail](security-in-detail.md) | What bounds a hostile gateway, and how does a revocation spread? *Superseded.* |

@@ -96,7 +96,7 @@ Commit 35573a0e has the switches, which changed in random order within one clust
 
 ## Against Vitastor, before and after
 
-[The benchmarks](../docs/benchmarks.md#speed-against-vitastor) have two series of 1004506b, which also has [the gateway's changes](gateway-path.md). No idle machine had Vitastor, and the load of this one was near 80.
+[The benchmarks](earlier-benchmarks.md#speed-against-vitastor) have two series of 1004506b, which also has [the gateway's changes](gateway-path.md). No idle machine had Vitastor, and the load of this one was near 80.
 The table before them was from an idle machine, so **the two do not compare, and most of the difference is no gain.** Vitastor's write took 253 µs here at one time and 333 at another.
 
 | ÷ Vitastor | The earlier table | 165cf873's trial build, on this machine | 1004506b ÷ that build, in turn |

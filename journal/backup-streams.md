@@ -111,7 +111,7 @@ Filling a mapping of the file from several threads might meet it for a file in m
 What is left in the export itself is its map, which takes 40 ms for each GiB before the first read, and 40 ms for the start and the admin API.
 
 With the release's build, a reader that stores nothing gets 65 to 82% of the peak. The import from a pipe got 60 to 95% in three runs, and 80 to 100% in three more. That is 476 to 706 MiB/s, after 600 to 779 in three runs of earlier builds, and the cause was not looked for.
-[The benchmarks](../docs/benchmarks.md) have the other figures. Before this try they were:
+[The benchmarks](earlier-benchmarks.md) have the other figures. Before this try they were:
 
 | | Measured | Goal |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # What an operation costs, and what would lower it
 
 Seven of the nine goals against Vitastor were missed, and small reads [seemed to cost more](gateway-threads.md#what-is-left) than at d397aac3.
-[The benchmarks](../docs/benchmarks.md#speed-against-vitastor) have the figures at the end.
+[The benchmarks](earlier-benchmarks.md#speed-against-vitastor) have the figures at the end.
 
 Figures are ratios of runs of 0.2 to 0.6 s, taken in pairs, 7 to 12 of each, on eight cores of a crowded machine. Unless said they went through vhost-user-blk, to six nodes on loop devices.
 Their standard error is 0.02 to 0.05. **Two clusters of one build differed by up to a tenth for a whole series.** So most trials ran in one cluster, with a switch that changed between runs.

@@ -33,7 +33,7 @@ To copy a page and then encrypt it took 0.53 µs into a warm buffer and 1.22 int
 
 ## What it costs
 
-[The benchmarks](../docs/benchmarks.md#encryption) have the method. These are all runs, plain and then encrypted.
+[The benchmarks](earlier-benchmarks.md#encryption) have the method. These are all runs, plain and then encrypted.
 
 | | Loop devices | Files in memory |
 | --- | --- | --- |

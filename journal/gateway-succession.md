@@ -83,7 +83,7 @@ A successor that follows the log early takes the voter's pushes from its predece
 
 Most of the detachment is the wait until the voters have heard the drives of the last writes (floor rule). A plain close skips that wait. A succession could too, but then three drives that go back at that moment would go unnoticed, so it does not.
 
-On an idle machine with an optimised build, 160 disks and about 8,000 paced requests a second beside three full queues, [an upgrade stalled guests for 102 to 119 ms](../docs/benchmarks.md#a-gateways-restart). That misses the goal of 100 ms.
+On an idle machine with an optimised build, 160 disks and about 8,000 paced requests a second beside three full queues, [an upgrade stalled guests for 102 to 119 ms](earlier-benchmarks.md#a-gateways-restart). That misses the goal of 100 ms.
 One QEMU alone waited for 40 ms, with a debug build on a busy machine. In alternating runs, a crash took 161 to 184 ms, against 1,062 to 1,078 ms at d8a110cd. A hung worker cost its QEMU 3.4 to 3.5 s in three trials.
 
 The floor of this design is the transfer, one heartbeat and three commits, which those 40 ms bound from above. The rest grows with the disks and the load, and was not profiled on the idle machine. These were not tried:

@@ -9,7 +9,7 @@ Among 200,000 disks on three nodes of a busy machine, `disk list` took 3.3 s, an
 | The table's library took about 0.8 s, mostly in the allocator. | Twelve lines pad the columns. |
 | The count of used bytes asked 16 nodes at a time. | It asks 128. Not measured. |
 
-The changes were not timed apart. [The benchmarks](../docs/benchmarks.md#the-catalogue) have their sum.
+The changes were not timed apart. [The benchmarks](earlier-benchmarks.md#the-catalogue) have their sum.
 
 Pages were rejected, since a disk that is renamed between two of them can be missed. Leaving out fields that have their defaults would shrink the answer most, but scripts read them.
 

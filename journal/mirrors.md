@@ -29,7 +29,7 @@ In format 4 the runners' routine gets no record instead. Their removals have a c
 
 ## Speed
 
-[The benchmarks](../docs/benchmarks.md#mirrors) have the figures. The first design met the goal, and nothing was tuned. Each group has its own moment in the period, so the lag is half the allowance plus one point's way.
+[The benchmarks](earlier-benchmarks.md#mirrors) have the figures. The first design met the goal, and nothing was tuned. Each group has its own moment in the period, so the lag is half the allowance plus one point's way.
 On three cores shared by both clusters and the store, 40 disks at a lag of 8 s reached only 15 s. No stage waited: the cores were full.
 
 ## What we had wrong

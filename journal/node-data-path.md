@@ -1,7 +1,7 @@
 # A node's CPU for each operation, and its wake-ups
 
 The goal is twice Vitastor's writes for each core, and 0.4 of its wait for a lone write. At the start Paddock had 1.09 and 1.12
-through NBD. [The benchmarks](../docs/benchmarks.md#speed-against-vitastor) have the figures at the end. Most of the gain at peak is the
+through NBD. [The benchmarks](earlier-benchmarks.md#speed-against-vitastor) have the figures at the end. Most of the gain at peak is the
 store's and the gateway's.
 
 Unless said, figures are medians of three runs of about a second, taken in turn, with six nodes on write-through loop devices and fio over NBD.

@@ -26,12 +26,10 @@ These figures are from before [the fixes for correctness](cost-of-the-fixes.md).
 
 ## Beside Ceph
 
-![Latency over time while a zone is stopped, killed and paused, on Paddock and on Ceph](../docs/reboot-wave.svg)
-
     paddock-bench wave --system paddock,ceph --nodes 6 --zones 3 --gateways 1 --disks 8 --rate 1000 --scenarios stop,kill,pause --runs 3
 
 The two in turn on eight cores, with one zone of three away for 30 s and data in memory. Ceph is 16.2.15. Other benchmarks had the
-machine's other cores. The plot has each system's worst run, and Paddock's marks.
+machine's other cores.
 
 | | | longest stall, ms | p99.9, ms | copied per byte missed | three copies, s |
 | --- | --- | --- | --- | --- | --- |

@@ -49,7 +49,7 @@ We had not expected the second limit: the runner was two thirds idle, waiting fo
 
 In both benchmarks the first restore on a fresh machine reached only 303 or 334 MiB/s, while the runner used one core. We suspect that the nodes were touching fresh memory, and did not look.
 In one night of six a guest stalled for 102 ms, in the run in which the machine waited longest for its host's processors. The cause was not found.
-[The benchmarks](../docs/benchmarks.md#scheduled-backups) have all figures. Memory was measured only up to 4 GiB of data, and for one large disk at a time. By design, nothing grows with the disk, since its map is read in pieces.
+[The benchmarks](earlier-benchmarks.md#scheduled-backups) have all figures. Memory was measured only up to 4 GiB of data, and for one large disk at a time. By design, nothing grows with the disk, since its map is read in pieces.
 
 ## The seam for mirrors
 

@@ -75,7 +75,7 @@ We saw no way there short of a separate path that skips the general one, in the 
 
 ## The comparison on six drives, before encryption
 
-The manual had these figures until it got [those of 48 drives](../docs/benchmarks.md#speed-against-vitastor).
+The manual had these figures until it got [those of 48 drives](earlier-benchmarks.md#speed-against-vitastor).
 
     paddock-bench compare --nodes 6 --loop --drive-size 768M --disk-size 64M --duration 600ms --system vhost,paddock,vitastor
 

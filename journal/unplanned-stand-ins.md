@@ -119,7 +119,7 @@ Each ran once at a286c3c9, on eight cores of a busy machine, under `paddock veri
 
 ## On an idle machine
 
-At 0be822b3, three runs of 30 nodes on 32 idle cores gave [the manual's figures](../docs/benchmarks.md#two-unplanned-failures), with no error or wrong answer.
+At 0be822b3, three runs of 30 nodes on 32 idle cores gave [the manual's figures](earlier-benchmarks.md#two-unplanned-failures), with no error or wrong answer.
 They replace single runs of 10 or 15 nodes on eight busy cores. Those had covered a host in 0.9 s and a zone of three in 1.2 s. They had stalled for 33 ms with two hosts, 103 ms with a zone and a host, 29 ms with flapping, 30 ms with loss, and 266 ms in a wave at 70%.
 
 ## After the shorter paths and the revert checks
