@@ -1,23 +1,93 @@
 # Where the time goes at full size
 
-The main job had never run at its full size: 1,000 nodes of 12 drives in 20 zones, with 200,000 disks. It ran three times on [separate machines](separate-machines.md#the-main-job-at-full-size).
-**No run met the goal of 100 ms, and the testbed misses it with no fault at all.** The checked loads that ended made 117 million operations, with no error and no wrong answer.
+The main job has 1,000 nodes of 12 drives in 20 zones, with 200,000 disks. It ran four times on [separate machines](separate-machines.md#the-main-job-at-full-size).
+**No run met the goal of 100 ms, and the testbed misses it with no fault at all.** The checked loads that ended made 199 million operations, with no error and no wrong answer.
+**The fourth run has the latest code, and its stalls are longer than the third's.** Its machines were robbed of far more processor time, so it shows no gain in stalls, and cannot rule out a loss.
 
 ## The testbed
 
-| | First run | Second | Third |
-| --- | --- | --- | --- |
-| commit, without link-time optimisation | 165cf873 | 39a20e49, and the 11 commits up to 726eb021 | 82d4fa2d |
-| storage hosts × cores; nodes on each | 100 × 8; 10 | 200 × 4; 5 | the same |
-| loads that ended with a verdict | 47 of 100 | 100 of 100 | 99 of 100 |
+| | First run | Second | Third | Fourth |
+| --- | --- | --- | --- | --- |
+| commit, without link-time optimisation | 165cf873 | 39a20e49, and the 11 commits up to 726eb021 | 82d4fa2d | 5f3bcebe, and the five commits from 350f9f4a to 0dd79ca0 |
+| storage hosts × cores; nodes on each | 100 × 8; 10 | 200 × 4; 5 | the same | the same |
+| loads that ended with a verdict | 47 of 100 | 100 of 100 | 99 of 100 | 50 of 50 |
 
 Fifty more hosts of 4 cores each had a gateway with 80 loaded disks, so the loaded disks lay on all drives. Requests were of 4 KiB, 40% writes, with a Zipf exponent of 0.5, in an open loop. A stall counts from when a request was due.
 The drives were files in memory, and a loaded disk held 2 MiB. So **no figure includes the time of a real drive, or of copying much data.** A node that "dies" was frozen, and closed no connection.
 Each event ran once in each run, unless noted. The events followed each other within seconds, so a phase can inherit the backlog of the one before.
 
-The hosts are virtual machines, and their network goes through tunnels in user space. In calm, the median storage host had 5% of its cores stolen, and 17 of 200 had 30 to 60%.
+The hosts are virtual machines, and their network goes through tunnels in user space. In the third run's calm, the median storage host had 5% of its cores stolen, and 17 of 200 had 30 to 60%.
+In the fourth's, the median had 18% stolen. Over 30% were stolen from 66 storage hosts, and from 18 of the 50 load hosts.
 **A host that is robbed so cannot pass many more packets, and then queues them for seconds.** Each load host therefore also timed bare UDP round trips to all storage hosts, which show what the testbed alone costs.
 The events ran at 75,000 operations a second, because the first run could not carry 250,000.
+
+## The fourth run
+
+The events came in this order: calm, a refused `begin`, five gateways' replacements, one host's death, a zone's, the voters', three waves, and a cold start. Before the waves, the node that takes the admin's requests was restarted with ad1c2fa2.
+The false alarm, the joins and the full rate were not repeated. The loads made 82 million operations, and no status that we sampled had a stalled slot.
+
+| Requests, ms | Median | p99 | Longest on the median load host | Longest of all | Bare round trips: median; p99; longest | The third run's two longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm | 9.2 | 197 | 168 | 4,082 | 4.6; 131; 918 | 37; 477 |
+| the first wave, from `begin` to the end of its return | | | 1,571 | 7,494 | | 557; 948 |
+| the second | | | 1,082 | 10,882 | | |
+| the third | | | 965 | 4,085 | | |
+| one host dies | 6.1 | 131 | 253 | 1,063 | 3.6; 98; 590 | 61; 496 |
+| a zone dies | 7.7 | 246 | 1,773 | 4,811 | 4.1; 147; 1,311 | 605; 1,298 |
+| then another host, just before the zone was covered | 6.7 | 147 | 416 | 1,832 | 3.8; 123; 721 | 112; 266 |
+| they return | 7.2 | 213 | 826 | 9,283 | 4.1; 147; 3,408 | 302; 587 |
+| all eight voters die for 10 s | 6.7 | 131 | 151 | 10,209 | 4.1; 98; 393 | 97; 9,780 |
+| five gateways are replaced, each on its own host | | | 248 | 489 | | 262, for one |
+| the cold start, after 4 s without nodes | 14 | 42,000 | 60,145 | 62,974 | 4.1; 426; 23,069 | 30,192; 47,347 |
+
+| Longest stall, ms: on the median load host; of all | First wave | Second | Third | The third run's |
+| --- | --- | --- | --- | --- |
+| `begin` | 444; 6,840 | 516; 6,327 | 425; 897 | 164; 891 |
+| the stop | 337; 985 | 207; 2,512 | 184; 1,829 | 183; 752 |
+| the crash | 145; 517 | 355; 3,376 | 380; 1,991 | 79; 221 |
+| the return | 1,571; 7,494 | 982; 10,882 | 965; 4,085 | 557; 948 |
+
+| Times, s | Fourth run | Third |
+| --- | --- | --- |
+| `maintenance begin` | 24; 84; 9.1. Two more were refused. | 4.4. Two more were refused. |
+| half of a returning wave have started | 2.2; 2.4; 1.8 | 3.3 |
+| half of them are up | 37; 41; 45 | 27 |
+| until stand-ins cover a host | 3.4; 4.7; 6.6 | 1.6 to 3.7 |
+| until they cover a zone | 14.5 | 6.3 |
+| a cold start: half have started; half have rejoined | 2.2; 12 | 3.5; 13 |
+| the first requests are served | 20 | 14 |
+| no disk stalls on 90% of the load hosts; on any | 72; 95 | 30; 48 |
+| `status`; `disk list` | 0.5 to 0.6; 3.3 | 0.8 to 1.1; 2.1 |
+
+| % of the storage hosts' cores, until 90% had finished | Control | Drives | Liveness | Sending | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm | 0.1 | 7.1 | 0.5 | 12.0 | 23.3 | 53 |
+| the third wave's `begin` | 4.4 | 9.0 | 1.5 | 14.1 | 20.4 | 46 |
+| its return | 3.6 | 8.3 | 2.0 | 14.8 | 18.9 | 47 |
+| a zone dies | 4.8 | 8.2 | 1.2 | 14.5 | 17.6 | 49 |
+| the cold start | 1.7 | 11.6 | 2.5 | 17.9 | 17.6 | 40 |
+
+- **A wave now begins beside slow hosts, and waits for them.** The first `begin` was refused after 16 s: "the writes of the gateway g42 do not reach every node". That led to [the second half of the fix](bugs/one-slow-link-refuses-every-wave.md#fix).
+  The three later waves were approved, and status named slow links and missed writes just after each. In the first two, over 99% of the slots had stand-ins after 10 and 12 s. The second's last levelling ended on a host with 44% stolen.
+  The other refusal was right: "h8n1 is still catching up". We had asked 16 s after we stopped waiting for the second wave's return.
+- **Starved hosts kept the cluster unsettled.** Some were suspected again and again, and a few lost their leases or had drives that seemed to hang. Each suspicion opens some 750 levellings, and calls off as many moves.
+  So we stopped waiting for each return, the first after 100 s and the others after 62. The cold start began soon after 26,000 slots still had stand-ins, and six nodes were not up 128 s later.
+- **The voters' death** stalled disks on 12 load hosts until the voters returned, as before.
+- **`gateway restart` took 17 to 31 s,** during which the old process served. The guests stalled for 222 to 489 ms at the handover. Meanwhile the successor warned every 10 s that the old process had yet to pass its connections on.
+- The median node had 270 MiB in calm. The largest reached 908 in the cold start. Creating the disks took 41 s.
+
+### What each change gained
+
+The first two were timed by `--example wave` on a busy machine, without link-time optimisation. Each figure is the least of three tries, in one run.
+
+| Change | By itself | At full size |
+| --- | --- | --- |
+| **An entry indexes its moves only when that is cheaper than searching them** (2a532cae). A wave's moves have an index already. | A wave that arrives in five parts takes 27 ms to apply in place of 99, and its longest entry 6 in place of 32. | Epochs of arrivals alone reached 90% of the nodes in 73 to 335 ms, against 260 to 470. A small epoch took 45 to 90 here, against 25. The guests' stalls show no gain. |
+| **[A reader of our own](format-4.md#numbered-fields) for the snapshot** (350f9f4a) | Decoding takes 0.46 s in place of 2.0. | The median node started after 1.8 to 2.4 s, against 3.3 to 3.5. |
+| **A failure: a drive lists its own slots before it goes through many detached disks** (26a6c775, taken back in 5420fd58) | not timed | Reading 4,000 disks back and detaching them cost each drive about 400 ms. Detaching had cost 125 in an earlier run. |
+
+We took the last for a gain without measuring it, from an estimate of 2 ms for a pass over all slots. Fifty gateways detach at different times, so each drive probably made fifty such passes, with a cold cache. We did not profile that, and did not repeat the run without the change.
+We did not extend rehearsals to arrivals. Large ones are announced already, and we believe that the returning nodes' other events come between the announcement and its epoch.
 
 ## The third run
 
@@ -134,10 +204,11 @@ The second run's "false alarm" froze 20 nodes in 20 zones, which is a real loss 
 
 ## What stands in the way
 
-1. **Every node applies every large epoch.** A wave's return has three or four epochs of arrivals that took 260 to 470 ms to reach 90% of the nodes, where rehearsed ones took under 60. The profile of one shows `MoveIndex::add` and allocation. Rehearsing them is the next step.
+1. **Every node applies every large epoch.** Arrivals are now cheap, and the next cost is the opening of levellings during a wave. In the fourth run such epochs mostly took 180 to 400 ms to reach 90% of the nodes, even for one levelling, where a rehearsed wave's 39,000 took 85 to 141.
+   In `--example wave`, the longest entry of another host's failure takes 37 to 46 ms. We suspect its search of all slots for the levellings that are due.
 2. **Handshakes come in bursts.** `begin` makes 86,000 in three seconds, and a cold start 1.5 million. The p99 of bare round trips doubles meanwhile.
 3. **Every node holds all disks and slots,** which take 210 MiB at this size. The goal of 64 MiB needs nodes that hold only their own slots' disks, as gateways do. That was not tried.
-4. **A start decodes the snapshot for 3 to 4 s.** Nearly half of that time is in postbag's reader, which passes each byte through every enclosing struct. [Format 4](format-4.md) may still change its library.
-5. **Detaching many disks costs every drive time,** probably for their lost hints. When 4,000 were detached at once under overload, each drive's thread took about 125 ms, and other guests stalled for up to 9 s. Over two fifths of that time went on look-ups in the state's trees.
+4. **A few starved hosts set the pace of a wave.** `begin` waits for their levellings, and their suspicions keep making epochs. The choice of stand-ins does not avoid them.
+5. **Detaching many disks costs every drive time,** probably for their lost hints. When 4,000 were detached at once under overload, each drive's thread took about 125 ms, and other guests stalled for up to 9 s. Over two fifths of that time went on look-ups in the state's trees. One cure [failed](#what-each-change-gained).
 6. **A thousand nodes that start at once beside a lone founder may never come up.** The first to arrive, ten nodes on one host, apparently became the grantors, and filled its tunnel. After 140 s nearly all others were away. The later foundings started one node in each zone first, and the rest over 25 s.
 7. **A testbed that is calm.** Until bare round trips stay under 20 ms, no run can show a longest stall of 100.
