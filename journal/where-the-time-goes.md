@@ -69,7 +69,7 @@ The false alarm, the joins and the full rate were not repeated. The loads made 8
 
 - **A wave now begins beside slow hosts, and waits for them.** The first `begin` was refused after 16 s: "the writes of the gateway g42 do not reach every node". That led to [the second half of the fix](bugs/one-slow-link-refuses-every-wave.md#fix).
   The three later waves were approved, and status named slow links and missed writes just after each. In the first two, over 99% of the slots had stand-ins after 10 and 12 s. The second's last levelling ended on a host with 44% stolen.
-  The other refusal was right: "h8n1 is still catching up". We had asked 16 s after we stopped waiting for the second wave's return.
+  The other refusal was right: "h8n1 is still catching up". We had asked 13 s after we stopped waiting for the second wave's return.
 - **Starved hosts kept the cluster unsettled.** Some were suspected again and again, and a few lost their leases or had drives that seemed to hang. Each suspicion opens some 750 levellings, and calls off as many moves.
   So we stopped waiting for each return, the first after 100 s and the others after 62. The cold start began soon after 26,000 slots still had stand-ins, and six nodes were not up 128 s later.
 - **The voters' death** stalled disks on 12 load hosts until the voters returned, as before.
@@ -82,7 +82,7 @@ The first two were timed by `--example wave` on a busy machine, without link-tim
 
 | Change | By itself | At full size |
 | --- | --- | --- |
-| **An entry indexes its moves only when that is cheaper than searching them** (2a532cae). A wave's moves have an index already. | A wave that arrives in five parts takes 27 ms to apply in place of 99, and its longest entry 6 in place of 32. | Epochs of arrivals alone reached 90% of the nodes in 73 to 335 ms, against 260 to 470. A small epoch took 45 to 90 here, against 25. The guests' stalls show no gain. |
+| **An entry indexes its moves only when that is cheaper than searching them** (2a532cae). A wave's moves have an index already. | A wave that arrives in five parts takes 27 ms to apply in place of 99, and its longest entry 6 in place of 32. | Epochs of arrivals that opened no levelling reached 90% of the nodes in 73 to 335 ms, against 260 to 470. A small epoch took 45 to 90 here, against 25. The guests' stalls show no gain. |
 | **[A reader of our own](format-4.md#numbered-fields) for the snapshot** (350f9f4a) | Decoding takes 0.46 s in place of 2.0. | The median node started after 1.8 to 2.4 s, against 3.3 to 3.5. |
 | **A failure: a drive lists its own slots before it goes through many detached disks** (26a6c775, taken back in 5420fd58) | not timed | Reading 4,000 disks back and detaching them cost each drive about 400 ms. Detaching had cost 125 in an earlier run. |
 
