@@ -572,7 +572,7 @@ None is a loss or a wrong answer. Each was replayed at the commit that the table
 
 ## Seeds before release 0.4.0
 
-At 72b8e10f, four of the 13,000 seeds from 700,000,000 failed, and two more lost a write from both drives.
+At 72b8e10f, four of the 15,000 seeds from 700,000,000 failed, and two more lost a write from both drives.
 The last row is from a run of the seeds from 710,000,000 with the fix of the first row and [outranked writes](bugs/reverted-gateway-loses-writes.md). That run was stopped early, so its size is unknown.
 
 | Seed | What its trace shows | Verdict |
