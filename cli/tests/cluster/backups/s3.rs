@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
 use std::process::{Command, Stdio};
 
 use super::executioner::Executioner;
@@ -15,21 +17,43 @@ use crate::rig::{Background, Rig, succeed, until};
 pub(super) const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/s3/bin");
 const GUIDE: &str = include_str!("../../../../docs/backup.md");
 const KEY: &str = "paddock-test";
+const PARTS: [&str; 4] = ["s3", "master", "volume", "filer"];
 
-/// Each part of SeaweedFS, and its port. A part also has a socket in /tmp that is named after its port, so test runs that
-/// share a machine need different ones.
-fn ports() -> impl Iterator<Item = (&'static str, u32)> {
-    ["s3", "master", "volume", "filer"].into_iter().zip(s3_port()..)
+/// A port for each part of SeaweedFS. A part also has a socket in /tmp that is named after its port, so no two servers on a
+/// machine may share one, whatever their addresses.
+struct Ports {
+    s3: u32,
+    _reservation: UnixDatagram,
 }
 
-fn s3_port() -> u32 {
-    11_000 + std::process::id() % 2000 * 4
+impl Ports {
+    fn reserve() -> Self {
+        let reserve = |s3| {
+            let name = net::SocketAddr::from_abstract_name(format!("paddock-seaweedfs-{s3}")).unwrap();
+            Some(Self { s3, _reservation: UnixDatagram::bind_addr(&name).ok()? })
+        };
+        (11_000..19_000).step_by(PARTS.len()).find_map(reserve).expect("all ports are reserved")
+    }
+
+    fn of_parts(&self) -> impl Iterator<Item = (&'static str, u32)> {
+        PARTS.into_iter().zip(self.s3..)
+    }
+}
+
+impl Drop for Ports {
+    fn drop(&mut self) {
+        for (part, port) in self.of_parts() {
+            _ = fs::remove_file(format!("/tmp/seaweedfs-{part}-grpc-{}.sock", port + 10_000));
+        }
+    }
 }
 
 /// SeaweedFS, with the bucket `backups`.
 pub(super) struct Server {
     address: String,
     _process: Background,
+    /// These are dropped after the process has ended.
+    ports: Ports,
 }
 
 impl Server {
@@ -52,17 +76,18 @@ impl Server {
         ]);
         weed.args(["-master.volumeSizeLimitMB=64", "-volume.max=40", "-volume.minFreeSpace=0"]);
         weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0"]);
-        weed.args(ports().map(|(part, port)| format!("-{part}.port={port}")));
+        let ports = Ports::reserve();
+        weed.args(ports.of_parts().map(|(part, port)| format!("-{part}.port={port}")));
         weed.env("AWS_ACCESS_KEY_ID", KEY).env("AWS_SECRET_ACCESS_KEY", KEY).env("no_proxy", "*");
         weed.current_dir(folder).stdout(Stdio::null()).stderr(Stdio::null());
-        let server = Self { address, _process: Background::spawn(&mut weed) };
+        let server = Self { address, _process: Background::spawn(&mut weed), ports };
         let probe = "rclone mkdir s3:backups; echo probe | rclone rcat s3:backups/probe";
         until("the S3 server stores objects", || server.bash(rig, probe).output().unwrap().status.success());
         server
     }
 
     pub(super) fn socket_address(&self) -> SocketAddr {
-        format!("{}:{}", self.address, s3_port()).parse().unwrap()
+        format!("{}:{}", self.address, self.ports.s3).parse().unwrap()
     }
 
     pub(super) fn endpoint(&self) -> String {
@@ -84,14 +109,6 @@ impl Server {
         command.env("RCLONE_CONFIG", "/dev/null").env("no_proxy", "*").env("NO_PROXY", "*");
         command.env("AWS_ACCESS_KEY_ID", KEY).env("AWS_SECRET_ACCESS_KEY", KEY);
         command
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        for (part, port) in ports() {
-            _ = fs::remove_file(format!("/tmp/seaweedfs-{part}-grpc-{}.sock", port + 10_000));
-        }
     }
 }
 

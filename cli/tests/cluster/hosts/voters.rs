@@ -224,7 +224,8 @@ fn a_disk_that_a_forced_quorum_gave_up_can_be_brought_back_from_the_drives_that_
 fn a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_lies_apart() {
     const NODES: [&str; 3] = ["n1", "n2", "n3"];
     let mut site = with_a_lost_change(&NODES, "disk grow vm 260M", ("vm", 256 << 20));
-    // Two drives acknowledge a write, so the third may have lost power before it. That one rejoins.
+    // Two drives acknowledge a write, so the third may have lost power before it. That one rejoins, unless it had recorded
+    // the growth already.
     let mut set_aside = Vec::new();
     until("each is set aside or catching up", || {
         let status = site.status();
@@ -235,14 +236,18 @@ fn a_write_after_a_growth_that_was_given_up_is_exported_also_from_a_store_that_l
     for node in NODES {
         site.stop(node);
     }
+    let mut holders = Vec::new();
     for node in NODES {
         let refusal = site.refusal("", &format!("inspect {node}/data --export-lost part-{node}"));
         assert!(refusal.contains("is set aside too"), "{refusal}");
-        let has_the_write = fs::read_dir(site.path(&format!("part-{node}"))).unwrap().count() > 0;
-        assert_eq!(has_the_write, set_aside.iter().any(|it| it == node), "{node} of {set_aside:?}");
+        if fs::read_dir(site.path(&format!("part-{node}"))).unwrap().count() > 0 {
+            assert!(set_aside.iter().any(|it| it == node), "{node} is not among {set_aside:?}");
+            holders.push(node);
+        }
     }
+    assert!(holders.len() >= 2, "only {holders:?} have the acknowledged write");
 
-    fs::rename(site.path(&format!("{}/data/store", set_aside[1])), site.path("apart")).unwrap();
+    fs::rename(site.path(&format!("{}/data/store", holders[1])), site.path("apart")).unwrap();
     let exported = site.run("inspect n1/data n2/data n3/data --device apart --export-lost lost --json");
     let [layer]: [serde_json::Value; 1] = serde_json::from_str(&exported).unwrap();
     let (file, mut bytes) = (fs::File::open(site.path(layer["file"].as_str().unwrap())).unwrap(), [0; 7]);
