@@ -49,6 +49,7 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 - [Two machines both wrote with one token](two-machines-wrote-with-one-token.md)
 - [Maintenance was approved beside a slow port](wave-relied-on-a-slow-port.md)
 - [One slow link among a thousand refused every wave](one-slow-link-refuses-every-wave.md)
+- [A wave that stood in was approved beside a replica that had missed writes](wave-that-stands-in-is-not-checked.md)
 - [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)

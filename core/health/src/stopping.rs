@@ -79,7 +79,9 @@ pub fn reason_not_to_reserve(
     asked: Duration,
     waited: Duration,
 ) -> Option<String> {
-    if !has_zone_to_spare(state, reports, wave) {
+    // The reservation awaits no levelling in a slot in which the wave only stands in.
+    let stands_in = wave.iter().any(|&node| state.host_stand_in_count(node) > 0);
+    if stands_in || !has_zone_to_spare(state, reports, wave) {
         return reason_not_to_stop(state, reports, wave, asked, waited);
     }
     let (relied_on, culprits) = (relied_on_without(state, wave), Culprits::of(state, reports));

@@ -139,6 +139,32 @@ fn a_slow_node_holds_up_a_reservation_only_if_some_slot_could_have_no_stand_in()
     assert_eq!(reasons(5, |it| it.store("n2").utilization.objects = 97)[0], "n2, in another zone, is full");
 }
 
+/// No other drive would take its place, so a write that it shares with one replica would be left on that alone.
+#[test]
+fn a_replica_that_has_missed_writes_holds_up_a_wave_that_stands_in_beside_it() {
+    let mut cluster = Cluster::new(6, 6).with_disks(4);
+    cluster.command(begin(&["n6"])).unwrap();
+    cluster.run_for(seconds(10));
+    cluster.command(Command::EndMaintenance { nodes: vec![id("n6")] }).unwrap();
+    let slot = cluster.state.slots_of(drive("n6")).next().unwrap();
+    let stand_in = cluster.state.stand_in_of(slot).unwrap().host();
+    let behind = cluster.state.replicas_of(slot).unwrap().into_iter().find(|&it| it != drive("n6")).unwrap();
+    let [stopping, behind] = [stand_in, behind.host()].map(|node| cluster.state.name_of(node));
+    let reason = |cluster: &mut Cluster| {
+        cluster.store(&behind).slots_behind = 1;
+        reason_not_to_reserve(&cluster.state, &cluster.reports, &[stand_in], seconds(0), seconds(0))
+    };
+
+    let relieving = cluster.state.clone();
+    cluster.command(begin(&[&stopping])).unwrap();
+    assert_eq!(cluster.state.levelling_in(slot, &Spares::of(&cluster.state, &[])), None);
+    cluster.state = relieving;
+    assert_eq!(reason(&mut cluster), Some(format!("{behind}, in another zone, has missed writes")));
+
+    cluster.run_for(seconds(10));
+    assert_eq!((cluster.state.stand_in_count(), reason(&mut cluster)), (0, None));
+}
+
 #[test]
 fn a_wave_is_advised_against_while_the_writes_of_a_node_s_own_gateway_miss_a_replica() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
