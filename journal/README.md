@@ -192,6 +192,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Attacks on mirrors and pools](attacks-on-mirrors-and-pools.md) | What did an operator's slips and random runs do to mirrors, pools, Ceph's diffs and a disk's page? |
 | [Attacks on mirrors through S3](attacks-on-mirrors-through-s3.md) | What did random moves through a real S3 server, 600 disks and misbehaving NBD servers show? |
 | [Attacks on virtqueues, records and the voting pool](attacks-on-virtqueues-records-and-voters.md) | Do odd chains, migrations, forged TLS records or a hand-over of the vote give a wrong answer, and do the real platforms still work? |
+| [Attacks on the last changes before 0.4.0](attacks-on-the-last-changes.md) | Can an outranked write stop a sound gateway, a source's token lock a VM out, or a wave begin too early? |
 | **Moved out of the manual** | |
 | [The rules in detail](rules-in-detail.md) | Which cases, bounds and terms does the design leave out? *Superseded.* |
 | [Behaviour in detail](behaviour-in-detail.md) | Which rare cases do the guides leave out? *Superseded.* |

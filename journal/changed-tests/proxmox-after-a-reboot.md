@@ -4,4 +4,4 @@
 
 It now demands that the VM's token is the only attachment left, and is not connected. So the mapping's token must still have gone. It then deactivates the volume, and demands no attachment at all, as before.
 
-No second reader has checked this yet.
+[A second reader](review-after-72b8e10f.md) found it as strict.
