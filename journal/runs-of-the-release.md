@@ -1,6 +1,6 @@
 # The runs for the release of 0.4.0
 
-**The problem.** [The page of benchmarks](earlier-benchmarks.md) had grown to 5,000 words, and mixed commits and machines. It showed stalls of up to 58 s from contended hosts, and its chart was of a deleted store.
+**The problem.** [The page of benchmarks](earlier-benchmarks.md) had grown to 5,700 words, and mixed commits and machines. It showed stalls of up to 58 s from contended hosts, and its chart was of a deleted store.
 So we ran its main benchmarks again on fresh 32-core machines that did nothing else. [The manual](../docs/benchmarks.md) has the commands and the ranges. This entry has the single runs, and what the manual leaves out.
 
 The machines are virtual, and their hosts have other tenants. *Withheld* is the time that the cores waited for the host, as a share of the time that they ran.
@@ -30,6 +30,25 @@ The second runs of the last two rows had the release build.
 - **A cold start serves long before it is healthy.** With 384 drives on eight cores, it took 258 and 259 epochs and about 157,000 connections. A run on a busy machine had served after 26 s, and was not healthy after 200.
 - The chart has the slowest request of each 0.6 s, rounded to a tenth of a decade. `paddock-bench wave --out FOLDER` draws the same series in more detail.
 
+## Faults again, after the last fixes
+
+These ran at fd0fbd70, or at adf39ea2 where the row says so, with thin link-time optimisation. The host withheld under 1% in the first, and 1 to 8% in the second.
+
+| Longest stall, ms | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `failures`: calm; host; zone; wave; flap; loss | 16; 12; 22; 14; 15; 8.6 | 9.9; 15; 21; 32; 11; 11 | 7.5; 9.0; 16; 15; 11; 9.5 |
+| `maintenance`: the wave alone; with a failure | 67; 32 to 66 | | |
+| eight voters die for ten minutes, on all 32 cores | 31 | | |
+| a wave among 120 nodes on 20 cores, beside a cold start on ten others | **118** | | |
+| the same alone on 32 cores, at adf39ea2 | 47 | 26 | 46 |
+| the first reads of 48 gateways | 2 | | |
+
+- **The stall of 259 ms did not come back** with twice the cores and a quieter host. One run of each does not say which of the two mattered.
+- In this run of `maintenance`, only 5 of the 13 longest stalls followed `begin`. Five followed the zone's start, and three the failure.
+- **The month of 600 nodes now ends earlier than before.** In one run at each commit, the first `maintenance begin` was refused, in the second since 15,471 slots were not yet ready for a stand-in. The calm before it had stalled for 1.8 and 2.4 s, and the busiest voter took 13 and 20% of a core at rest.
+  [One run of b4652a60](wave-under-overload.md#on-32-idle-cores) had got through that wave, with 1.3 s and 7%. We did not run the two builds in turn, so **a regression is not ruled out.** The read-back at the month's end was never reached.
+- The quiet disk beside busy ones was also measured at fd0fbd70. A first try with all four kinds of neighbour ran into our time limit, and gave no figure.
+
 ## Speed, at 72b8e10f
 
 These had the release build. The host withheld 2 to 3% in the comparisons of builds and of encryption, 7% in backups and recovery, and 10% in the comparison with Ceph.
@@ -56,5 +75,24 @@ It wrote 1,405 (1,151-1,511) MiB/s in large requests, and Paddock 1,162 (1,106-1
 
 **Encryption** has no switch. For the plain cluster we changed one line, so that `dev up` gave its nodes no key, and checked that status named the drives as plain.
 The encrypted cluster's lone write took 0.81 (0.68-0.88) of the plain one's time. Encryption cannot gain that, so two clusters differ by as much as the cost that we wanted to measure.
+So we repeated the small writes on three new pairs of clusters, at fd0fbd70 with thin link-time optimisation, on eight cores. Their CPU was 1.03, 0.99 and 0.98 of the plain cluster's. The manual shows all four series.
 
 **Backups.** A chain of 31 points was restored at 523 (476-572) MiB/s, and a backup was verified at 1,576 (1,485-1,590).
+
+## Against Vitastor, at 9ccea7d0
+
+This was the first comparison of the release build on an idle machine, in five runs of 1.5 s on eight cores. Vitastor's B-tree library and one library of its monitor were not at the revisions that it asks for. Neither the floor nor the first version ran beside them.
+
+| Medians | Paddock | Vitastor |
+| --- | --- | --- |
+| 48 drives: µs of CPU for a write; a read; the skewed load | 176; 87; 192 | 274; 75; 193 |
+| of which the client | 3; 2; 5 | 39; 24; 37 |
+| µs for a lone write; a lone read | 219; 165 | 473; 228 |
+| With flushes: µs for a lone write | 498 | 905 |
+| thousand a second with 70% reads; MiB/s of large writes | 50; 477 | 18; 255 |
+| Six drives: µs for a lone 1 MiB read, fresh; scattered | 1,021; 853 | 1,057; 782 |
+| µs of CPU for a request of a quiet VM | 638 | 509 |
+| one disk: thousand writes; reads a second | 58; 100 | 40; 46 |
+
+The manual's ratios are medians of pairs, and so differ from the ratios of these medians. For the fresh 1 MiB read the two are 1.23 and 0.97, so that row is mostly noise.
+**A lone request pays for its speed with CPU:** a lone write took 882 µs of it against Vitastor's 577, and a lone read 490 against 201.
