@@ -72,7 +72,7 @@ With `--yes`, `force-quorum` does not print that it is not safe. Status then nam
 | A gateway's restart is a short pause | Failed beside two other guests: the shortest pause was 3.6 s, and the limit is 3 s. In a second run it was 2.3 s. The test is unchanged. |
 | Proxmox | Failed, since [the plugin had outgrown it](changed-tests/proxmox-after-a-reboot.md). The new test passes. |
 | The CSI node plugin | Failed: the gateway was ended with SIGABRT during a `disk map`. It passed in a second run, beside fewer guests. The test is unchanged. |
-| Kubernetes | **Did not pass.** Every step held but the last, in which a clone with foreign data must be refused. The plugin's call still ran when the test's ten minutes were over. It reads all 640 MiB of that clone, so we suspect the load, but did not run it again. |
+| Kubernetes | **Did not pass.** Every step held but the last, in which a clone with foreign data must be refused. The plugin's call still ran when the test's ten minutes were over. It reads all 640 MiB of that clone, so we suspect the load. At adf39ea2 the unchanged test passed in 527 s, on a less busy machine. |
 
 In the Kubernetes run, one gateway logged that a thread had hung, and restarted. The other restarted too. The kubelets' housekeeping, which should take under a second, took up to eight.
 So we take these for false alarms, and the SIGABRT above for a third. No stack was taken, so a real hang is not excluded. The watchdog counts its own looks, which excuses a process that is stopped as a whole, but not a thread that waits for a processor.

@@ -16,6 +16,22 @@ The builds were optimised without LTO, on a machine whose load was 100 to 260 on
 
 The table leaves out some forty trial runs from the porting of the check, whose failures are described below too. It also leaves out the runs that were under way when two batches were stopped for lack of processor time.
 
+## After the last fix
+
+The whole check then ran twice more, beside builds and seeds at a low priority. Commit 4584a5f9 has the release's code. No read was wrong, and no acknowledged write was lost.
+
+| Commit | Runs | Held | Requests | Over vhost-user-blk | Reads checked |
+| --- | --- | --- | --- | --- | --- |
+| a5422b00 | 99 | 96 | 1,992,366 | 410,842 | 897,413 |
+| **4584a5f9** | 99 | 97 | 2,146,603 | 454,050 | 979,730 |
+
+- Both broke V17 with 64 connections, which is a known issue.
+- At 4584a5f9, one power run with old drives needed `force-quorum` and `accept-loss`, and a write got `EIO`. That is V6's exception.
+- At a5422b00, four processes of two runs ended by SIGHUP in the same second (V30). Each had been paused by the check, and the shell that had started the check ended in that second.
+  A paused `sleep` got the same signal in the same situation, and a running one did not. The second check ran in a session of its own.
+
+At 4584a5f9, all 139 ported cases of earlier bugs behaved. `cargo xtask upgrade-from` passed with a build of 5d420f22. Its longest stall was 38 ms, or 130 ms with the old gateways' restarts.
+
 ## An earlier run, which had no record
 
 The previous port of the check ran once more at 24dffd98, without its two scenarios of sixty nodes. 92 of 97 runs held, with no wrong read and no lost write in 1.6 million requests.

@@ -582,3 +582,14 @@ The last row is from a run of the seeds from 710,000,000 with the fix of the fir
 | 700010714 | The operator keeps changing a weight over a link on which a read takes 0.5 to 1 s. The leader leaves 1.2 to 1.4 s between the epochs, and one read has not ended after 20 s, while a few others do. | [The known issue](../docs/known-issues/hangs/weights-starve-a-slow-link.md) of weights, but below the limit of 2 s. Why the leader's gap is too short here was not traced. |
 | 700010896 | A write gets `ENOSPC`, and two of its replicas have refused it as full. It was sent while its gateway's successor had no view. | The check's own. It takes a request's slot from that view, and without one allows no `ENOSPC`. The check is unchanged. |
 | 710000092 | The operator gives a drive up for one slot's loss. It still holds a seat of another slot, whose fill needs the node that the trial then hangs. A read waits. It fails at 72b8e10f too. | The check's own. Two replicas cannot be reached, and the check allows for that only in the slot whose loss was accepted. The check is unchanged. |
+
+At a5422b00, six of the 16,000 seeds from 710,000,000 failed, and two more lost a write from both drives. The first is the last row above, and the other five fail at 72b8e10f too.
+None of the five is a loss or a wrong answer. Three are new bugs, which were found too late to be fixed and checked again. The goal was 100,000 seeds, which take about 52 core-hours, and 31,000 have run in all.
+
+| Seed | What its trace shows | Verdict |
+| --- | --- | --- |
+| 710006892 | A gateway's old process sends a heartbeat just as its successor starts. A voter's reply has that heartbeat's number, which is one ahead of the clock's milliseconds, and the successor stops as reverted. | [A new bug](../docs/known-issues/hangs/successor-takes-itself-for-reverted.md). A successor begins its count at its clock. We infer that the reply reached it before its own first heartbeat had raised that count. |
+| 710013141 | `n1/1` is being removed. After `accept-loss`, one slot has seats on both `n1/1` and `n1/3`. The leader moves the seat of `n1/3`, and never opens a move for `n1/1`. | [A new bug](../docs/known-issues/hangs/drive-removal-never-ends.md). By reading, `Batch::try_open` takes the first outgoing replica that fits, and no new scan follows. It should prefer a drive that is no target. |
+| 710013474 | A guest that has migrated in reconnects as the format rises. The gateway's report is made in format 3 and applied in format 4. Every later open is refused as a loaded guest. | [A new bug](../docs/known-issues/hangs/guest-reconnects-as-the-format-rises.md). By reading, that report records `LatestClient::Other`, where it should leave `Unknown`. |
+| 710015589 | `accept-loss` is run for one slot while a node is out. Its drive stays out, the trial hangs another node, and requests wait in three slots that had only two replicas. | The check's own, like 710000092. The check is unchanged. |
+| 710015948 | A second `accept-loss` has no effect, probably because four nodes rejoin in the same entry. The trial then begins, and two slots wait for an operator. | The check's own, like 700000020. The check is unchanged. |

@@ -150,6 +150,8 @@ These files still tell of an open case, which a later design has cured.
 - [An unreadable object stopped a disk's backups, and a new disk cost a group its last whole moment](backups-stop-or-lose-a-moment.md)
 - [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)
+- [An answer without I/O did not flag a migrating guest](answer-without-io-set-no-flag.md)
+- [A hypervisor that counts from offset 256 saw an empty disk](configuration-at-offset-256.md)
 - [A key that came before format 4 closed the way back](key-before-format-4.md)
 - [A command of release 0.3.0 took the drives' key out of a node's credential](old-command-drops-a-node-s-key.md)
 - [The leader asked to be woken in the past, beside a rehearsal](leader-is-due-in-the-past-beside-a-rehearsal.md)
