@@ -26,3 +26,10 @@ The guests were emulated Linux VMs. Each kept writing random blocks of 256 KiB, 
 | For seven to ten seconds after a blackout, a node that stays off still counts as up, and status says that every disk is served while reads wait. | A known issue, and a line in the runbook. |
 
 Not tried: a reboot of a whole host, real devices, Ceph's `rbd`, and libvirt.
+
+## Three tasks from the manual alone
+
+A second tester, who had read no code, found a noisy disk that a script had picked at random. It explained two stalls whose causes it did not know: a tight limit, and two paused nodes.
+It also moved a running QEMU onto a Paddock disk, with equal contents, but needed its own knowledge of QEMU's monitor for that. The guide now has those steps.
+
+In a further trial it paused the gateway for 8 s. The client waited 8,019 ms, and the disk's page said that no request had taken over 12.6 ms. We infer that the request lay unread in the socket. That is [a known issue](../docs/known-issues/misleading-answers/frozen-gateway-leaves-no-stall.md).
