@@ -96,3 +96,14 @@ This was the first comparison of the release build on an idle machine, in five r
 
 The manual's ratios are medians of pairs, and so differ from the ratios of these medians. For the fresh 1 MiB read the two are 1.23 and 0.97, so that row is mostly noise.
 **A lone request pays for its speed with CPU:** a lone write took 882 µs of it against Vitastor's 577, and a lone read 490 against 201.
+
+## The refused wave at 600 nodes
+
+We suspected that the last changes had made the month's first `maintenance begin` fail. So two builds without link-time optimisation ran in turn on a quiet machine, each only until that command had ended.
+
+| Commit | `begin`, s | Longest stall in calm, ms |
+| --- | --- | --- |
+| 72b8e10f | refused; 14.9; 11.8 | 1,702; 1,066; 754 |
+| 4584a5f9 | 12.1; 11.5; 10.7 | 452; 1,105; 782 |
+
+The refusal is therefore older than those changes, and comes and goes. It said that the replicas of 11,769 slots were not yet ready for a stand-in. That run's cores waited for their host for 37 s, and the others' for at most 6. The cause is not proven.
