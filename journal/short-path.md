@@ -34,7 +34,7 @@ Two changes follow from it, and neither touches the path's logic.
 With a larger step it did, but a request's own page fault may then compact memory. So a background task joins the pages that are in use. It needs Linux 6.1, and for the code a file system with huge pages, which ext4 had here.
 A busy process's resident size then includes all of its program, which a host's processes share. The first version asked `mincore`, for which the units' filter of system calls would have killed the process.
 
-**The guided build** is `cargo xtask deb --guided`, and trains on waves too. It took eight minutes on 32 cores with thin link-time optimisation, and has not been run with the release's fat one.
+**The guided build** [was removed](bugs/guided-build-crashes.md). It was `cargo xtask deb --guided`, and trained on waves too. It took eight minutes on 32 cores with thin link-time optimisation, and has not been run with the release's fat one.
 A committed profile would serve `cargo install` too, but is a large binary file that goes stale with each change. Counters that are kept in a file cannot be read unless the profile of values is off, which cost us one training.
 
 In two runs each of `paddock-bench wave --quick --scenarios kill --rate 6000`, the kill's longest stall was 14.6 and 24.5 ms without either change, and 7.5 and 16.1 with both. The calm runs had 16.1 and 13.3, against 6.7 and 31.5.

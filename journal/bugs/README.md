@@ -152,6 +152,7 @@ These files still tell of an open case, which a later design has cured.
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)
 - [An answer without I/O did not flag a migrating guest](answer-without-io-set-no-flag.md)
 - [A hypervisor that counts from offset 256 saw an empty disk](configuration-at-offset-256.md)
+- [The package that was guided by a profile crashed at its start](guided-build-crashes.md)
 - [A key that came before format 4 closed the way back](key-before-format-4.md)
 - [A command of release 0.3.0 took the drives' key out of a node's credential](old-command-drops-a-node-s-key.md)
 - [The leader asked to be woken in the past, beside a rehearsal](leader-is-due-in-the-past-beside-a-rehearsal.md)

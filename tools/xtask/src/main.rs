@@ -2,7 +2,6 @@
 
 mod ci;
 mod fuzz;
-mod guided;
 mod known_issues;
 mod lint;
 mod platforms;
@@ -35,13 +34,7 @@ enum Task {
     /// Make the lists of open bugs anew, from the files in docs/known-issues
     KnownIssues,
     /// Build the Debian package, into target/debian
-    Deb {
-        // Off by default, because it builds twice and needs micromamba. Use it for every release. journal/short-path.md
-        // says what it gains.
-        /// Optimise the programs by a profile of running clusters
-        #[arg(long)]
-        guided: bool,
-    },
+    Deb,
     /// Roll a loaded cluster from an earlier commit's program to this tree's
     UpgradeFrom(upgrade::Upgrade),
 }
@@ -73,7 +66,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     match task {
         Task::Ci => return ci::everything(&shell),
         Task::Install => tools::install_missing(&shell),
-        Task::Deb { guided } => deb(&shell, *guided),
+        Task::Deb => deb(&shell),
         Task::Fuzz(fuzz) => return fuzz.run(&shell),
         Task::KnownIssues => return known_issues::write_lists(&shell),
         Task::Lint => {
@@ -87,12 +80,8 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn deb(shell: &Shell, is_guided: bool) -> xshell::Result<()> {
+fn deb(shell: &Shell) -> xshell::Result<()> {
     let target = shell.var("CARGO_TARGET_DIR").unwrap_or_else(|_| "target".into());
-    if is_guided {
-        guided::build(shell, &target)?;
-    } else {
-        cmd!(shell, "cargo build --release --locked --bins").run()?;
-    }
+    cmd!(shell, "cargo build --release --locked --bins").run()?;
     cmd!(shell, "packaging/build-deb {target}/release/paddock {target}/debian").run()
 }
