@@ -14,8 +14,10 @@ impl Format {
     pub const THIRD: Self = Self(3);
     /// The format of release 0.4.0.
     pub const FOURTH: Self = Self(4);
+    /// The format of release 0.5.0.
+    pub const FIFTH: Self = Self(5);
     /// The latest format that this program understands.
-    pub const NEWEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::FIFTH;
     /// The format of the events that every cluster admits.
     pub const ANY: Self = Self(0);
 }

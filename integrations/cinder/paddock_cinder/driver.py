@@ -74,7 +74,7 @@ def _reported(method: Callable[Arguments, Result]) -> Callable[Arguments, Result
 class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     """Keeps volumes in a Paddock cluster, and attaches them over NVMe/TCP through each host's own gateway."""
 
-    VERSION = "0.4.0"
+    VERSION = "0.5.0"
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)

@@ -37,11 +37,11 @@ fn outcome(mut cluster: Cluster) -> (Format, bool) {
 
 #[test]
 fn a_forced_quorum_raises_the_format_and_gives_changes_up_only_if_most_logs_are_missing() {
-    for format in [Format::THIRD, Format::FOURTH] {
+    for format in [Format::THIRD, Format::FOURTH, Format::FIFTH] {
         for (running, wiped, gives_up) in [(2, 0, false), (2, 1, true), (3, 2, true)] {
             let mut cluster = after_a_blackout(format, running, wiped);
             cluster.force_quorum(0);
-            assert_eq!(outcome(cluster), (Format::FOURTH, gives_up), "{running} run in {format}");
+            assert_eq!(outcome(cluster), (Format::NEWEST, gives_up), "{running} run in {format}");
         }
     }
 }
@@ -57,6 +57,6 @@ fn changes_are_given_up_although_the_voters_lose_power_just_after_they_were_forc
         cluster.start(0..2);
         cluster.run_for(seconds(3));
         cluster.force_quorum(0);
-        assert_eq!(outcome(cluster), (Format::FOURTH, true), "after {moment:?}");
+        assert_eq!(outcome(cluster), (Format::NEWEST, true), "after {moment:?}");
     }
 }

@@ -138,6 +138,13 @@ impl Sim {
         self
     }
 
+    /// The cluster begins in the format of release 0.4.0.
+    #[must_use]
+    pub fn in_format_4(mut self) -> Self {
+        self.0.settings.format = Format::FOURTH;
+        self
+    }
+
     /// Guests read and write halves of blocks. A [`Block`] then stands for a half, so only the first also names its block.
     #[must_use]
     pub fn half_blocks(self) -> Self {

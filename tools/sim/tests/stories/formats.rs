@@ -20,5 +20,22 @@ fn the_format_does_not_rise_past_an_old_gateway_that_is_silent_while_it_has_a_gu
     assert_eq!(cluster.read(guest, block), "monday");
 
     cluster.upgrade(guest.gateway);
-    cluster.wait_until(|cluster| cluster.state().format() == Format::FOURTH);
+    cluster.wait_until(|cluster| cluster.state().format() == Format::NEWEST);
+}
+
+#[test]
+fn a_cluster_of_format_4_rises_once_its_last_host_is_upgraded() {
+    let (mut cluster, guest, block) = monday(Sim::new().in_format_4());
+    for host in cluster.nodes() {
+        assert_eq!(cluster.state().format(), Format::FOURTH);
+        cluster.upgrade(host);
+        cluster.settle();
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+    for host in cluster.everyone() {
+        cluster.upgrade(host);
+        cluster.settle();
+    }
+
+    cluster.wait_until(|cluster| cluster.state().format() == Format::FIFTH);
 }
