@@ -30,3 +30,17 @@ A refusal that is made before a command is proposed changes no replay, so it nee
 | A mirror's group as a record | catalogue |
 | A credential's limit; replaced hosts; private disks | access |
 | Excerpts in pieces; the bound on hidden layers | membership, catalogue |
+
+## A trap: the digest of a state of format 4
+
+Each revocation of a node records a digest of the whole state, and that digest had every added field, set or not. So the first field of format 5 would have changed the digests that a log of 0.4.0 records when it is replayed. During a roll, the two releases would have taken each other's states for false ones.
+Nothing tested that, since the only stored histories were of format 3.
+
+| Option | Verdict |
+| --- | --- |
+| A second attribute for the fields of format 5 | Whoever copies the usual attribute gets it wrong. |
+| Leave every unset field out of the digest, from format 5 on | Two neighbouring fields could then swap a value unnoticed, and format 4's fields need their own rule all the same. |
+| Mark the fields that format 4 has | Chosen. That set is closed, so new code needs to know nothing. |
+
+`simulated_runs_lead_to_the_states_that_0_4_0_derived_and_those_rise_to_the_newest_format` replays 31 simulated runs of format 4, and compares a hash of the state after every entry. It fails for a field that enters the digest, which was tried, and for a rule that does not wait for its feature.
+It has 537 of the 662 combinations of event, outcome and format that 311 runs showed. The simulator gives no command about mirrors, join tokens or conversions, so those have no such check.

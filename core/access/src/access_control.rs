@@ -32,7 +32,7 @@ pub struct AccessControl {
     pub lost_names: LossesByName,
     pub state_digests: StateDigests,
     /// By the names of the project and of the pool.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool_quotas: OrdMap<(String, String), u64>,
 }
 

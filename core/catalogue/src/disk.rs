@@ -67,20 +67,20 @@ pub struct Disk {
     /// Set while an import or a diff has been written only in part.
     pub unfinished: Option<Unfinished>,
     /// When the disk last may have lost data, unless an operator has acknowledged that since.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub suspect_since: Option<Position>,
     /// The number of the first block that has failed for a floor or a bound, until an operator acknowledges the loss.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub failing_block: Option<u64>,
     /// It never changes.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool: PoolId,
     /// Unless the disk has only ever been a mirror's source, or is in none.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub mirror: Option<Box<crate::MirrorMark>>,
     /// The hosts whose attachments have ended without their word. Each may be the only witness of its last writes, and
     /// may stay cut off for any time.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub ousted_hosts: Vec<GatewayId>,
 }
 
@@ -221,7 +221,7 @@ pub struct NewDisk {
     pub size: u64,
     pub labels: Labels,
     /// `None` means the default pool.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool: Option<String>,
 }
 

@@ -46,7 +46,7 @@ pub struct History {
     /// The latest recovery that an operator has asked for.
     pub recovery: Option<DiskRecovery>,
     /// The entry that last accepted a loss of the disk's data. A later flattening would hide that in `rewritten_at`.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub loss_accepted_at: Position,
 }
 
@@ -56,7 +56,7 @@ pub struct DiskRecovery {
     pub asked_at: Position,
     pub outcome: Option<Recovered>,
     /// It also takes the blocks that only a [guess](crate::Bound::is_guess) excludes, which may be later data.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub takes_doubtful: bool,
 }
 
@@ -88,7 +88,7 @@ pub struct Snapshot {
     /// Of its contents, once a copy has worked that out. A diff names its base by this, and so need not read it.
     pub checksum: Option<[u8; 16]>,
     /// An operator vouches for all its readers.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub is_vouched_for: bool,
 }
 

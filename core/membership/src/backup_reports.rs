@@ -17,7 +17,7 @@ pub struct BackupReport {
     /// The names of some of those disks.
     pub examples: Vec<String>,
     /// Set if the report is of a mirror: how many of its disks have a source at both sites.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub split: Option<u64>,
 }
 

@@ -112,7 +112,7 @@ commands! {
         size: Option<u64>,
         labels: Labels,
         /// By default, the pool of what is cloned.
-        #[serde(default, with = "paddock_types::added")]
+        #[serde(default, with = "paddock_types::added::in_format_4")]
         pool: Option<String>,
     } => catalogue::clone(*disk, snapshot.as_deref(), name, *size, labels, pool.as_deref()),
     /// Copies the blocks that a clone reads from its base into the clone, in the background.

@@ -41,10 +41,10 @@ pub struct Drive {
     /// It has gone back to a state in which it held the seats that it has lost, so it has nothing that is ruled out.
     pub is_earlier_state: bool,
     /// Its latest ones, oldest first.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub unproven_rejoins: Vec<crate::UnprovenRejoin>,
     /// It is to be erased, and formatted with a new key.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub conversion: Option<crate::Conversion>,
 }
 
@@ -55,7 +55,7 @@ pub struct DriveInfo {
     pub path: String,
     /// Empty if it has none.
     pub serial: String,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub protection: Protection,
 }
 

@@ -26,7 +26,7 @@ pub struct Arrival {
     /// In order of number. If the node itself rejoins, its other drives count as missing.
     pub drives: Vec<DriveArrival>,
     /// Counts only at the join. `None` means the default pool.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool: Option<String>,
 }
 

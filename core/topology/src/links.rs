@@ -14,7 +14,7 @@ pub struct Probed {
     /// A node outside the process's own zone answers, or has only just ceased to.
     reaches_another_zone: bool,
     /// The nodes whose port seems slow, or to lose packets.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     slow: [Option<NodeId>; Self::WATCHED_PORTS],
 }
 

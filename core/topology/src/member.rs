@@ -58,9 +58,9 @@ pub struct Member {
 
     /// The last heartbeat that was logged, and the process that sent it.
     pub heartbeat: Option<(Session, HeartbeatId)>,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub suspicion: Suspicion,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool: PoolId,
 }
 

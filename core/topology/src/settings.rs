@@ -26,7 +26,7 @@ pub struct Settings {
     // Zero by default, since it only slows a cluster. It lets a test of a few nodes meet the waits of a large cluster.
     // Set it for such a test alone. See journal/constants-of-size.md.
     /// Intervals and batches that depend on the cluster's size are those of at least this many nodes of twelve drives.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub paced_as: u16,
 }
 
@@ -86,6 +86,6 @@ pub struct Recovery {
     /// The balancer carries out the plan for whole copies.
     pub trusts_whole_copies: bool,
     /// It does so after this delay, unless the grace period ends first.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub whole_copies_after: Option<Duration>,
 }

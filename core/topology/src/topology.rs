@@ -36,21 +36,21 @@ pub struct Topology {
     pub lost_entries: LostEntries,
     /// The boot of each node's host, and the process that has named it.
     pub boot_ids: OrdMap<NodeId, (Session, String)>,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub given_up: OrdMap<(DriveId, StoreId), GivenUpStore>,
     /// Every attachment has ended in this era or since, so changes that earlier eras have lost need end no more.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub losses_known_before: Era,
     /// The entry that last changed a node's address. Every copy of the cluster at other addresses has one of its own.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub last_change_of_address: Position,
     /// The watermarks that each gateway has deposited.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub deposits: OrdMap<GatewayId, crate::Deposits>,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub grantors: crate::Grantors,
     /// The names of the pools other than the default one.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pools: OrdMap<PoolId, String>,
 }
 

@@ -13,7 +13,7 @@ use postcard::ser_flavors::{Flavor, Size};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::added::{DROP, KEEP};
+use crate::added::{DROP, KEEP, KEEP_FORMAT_4};
 use crate::numbered_reader;
 
 /// Stored data needs this version of the library's encoding, whichever later ones it gets.
@@ -76,22 +76,26 @@ pub fn drop_added(value: &impl Serialize, bytes: &mut Vec<u8>) {
     *bytes = Buffer::<DROP>(std::mem::take(bytes)).with(value);
 }
 
-/// The value's fields in a row, added ones too. Unlike the numbered encoding, this does not count the fields, so a
-/// later format can leave its own out of the digest of a state of format 4.
+/// The value's fields in a row, added ones too. Unlike the numbered encoding, this does not count the fields.
 pub fn for_digest(value: &impl Serialize) -> Vec<u8> {
     Buffer::<KEEP>(Vec::new()).with(value)
 }
 
-/// Postcard's output. Its type tells an added field what to do.
-pub(crate) struct Buffer<const KEEPS_ADDED: bool>(Vec<u8>);
+/// What [`for_digest`] returns in release 0.4.0, which lacks the later fields.
+pub fn for_digest_of_format_4(value: &impl Serialize) -> Vec<u8> {
+    Buffer::<KEEP_FORMAT_4>(Vec::new()).with(value)
+}
 
-impl<const KEEPS_ADDED: bool> Buffer<KEEPS_ADDED> {
+/// Postcard's output. Its type tells an added field what to do.
+pub(crate) struct Buffer<const ADDED: u8>(Vec<u8>);
+
+impl<const ADDED: u8> Buffer<ADDED> {
     fn with(self, value: &impl Serialize) -> Vec<u8> {
         postcard::serialize_with_flavor(value, self).expect("writing to memory cannot fail")
     }
 }
 
-impl<const KEEPS_ADDED: bool> Flavor for Buffer<KEEPS_ADDED> {
+impl<const ADDED: u8> Flavor for Buffer<ADDED> {
     type Output = Vec<u8>;
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
@@ -166,6 +170,20 @@ mod tests {
         drop_added(&later(Some("fast")), &mut bytes);
         assert_eq!(bytes, postcard::to_stdvec(&(9_u8, earlier())).unwrap());
         assert_ne!(for_digest(&later(Some("fast"))), for_digest(&later(Some("slow"))));
+    }
+
+    #[test]
+    fn a_digest_of_format_4_has_that_format_s_fields_and_no_later_one_that_is_unset() {
+        #[derive(Serialize)]
+        struct Disk {
+            #[serde(with = "crate::added::in_format_4")]
+            pool: u8,
+            #[serde(with = "crate::added")]
+            mark: u8,
+        }
+        assert_eq!(for_digest_of_format_4(&Disk { pool: 0, mark: 0 }), [0]);
+        assert_eq!(for_digest_of_format_4(&Disk { pool: 0, mark: 7 }), [0, 7]);
+        assert_eq!(for_digest(&Disk { pool: 0, mark: 0 }), [0, 0]);
     }
 
     /// Stored data has these bytes, so an update of the library must not change them.

@@ -55,7 +55,7 @@ pub struct KeyStep {
     /// The attachment's new [`bases`](paddock_catalogue::Attachment::bases).
     pub bases: Vec<BitmapBase>,
     /// A token connects in the hands of a hypervisor.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub runs_guest: bool,
 }
 

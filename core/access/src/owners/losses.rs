@@ -21,7 +21,7 @@ pub struct Revocation {
     /// The gateway process that last had the client connected.
     pub session: Option<Session>,
     /// The disk that it has lost, which may have another name by now. `None` for a snapshot.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub disk: Option<DiskId>,
 }
 

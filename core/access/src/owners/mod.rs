@@ -66,10 +66,10 @@ pub struct Owners {
     /// The hosts that may attach no new key, and since when.
     bars: OrdMap<String, OrdMap<GatewayId, Position>>,
     readers: OrdMap<GatewayId, HostReaders>,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     watches: OrdMap<GatewayId, Watch>,
     /// Where the log last said that changes were lost.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     changes_lost: Position,
 }
 

@@ -31,7 +31,7 @@ pub struct Attachment {
     /// A standby has been attached beside this writer, and so may have read the disk. A gateway that was cut off
     /// meanwhile has no other trace of a migration that has ended.
     pub was_shared: bool,
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub latest_client: LatestClient,
 }
 
@@ -89,10 +89,10 @@ pub struct Migration {
     /// How often the destination has withdrawn that request, because the write's connection had ended.
     pub withdrawals: u64,
     /// The writer's token, if that moves with its guest.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub token: Option<Token>,
     /// The guest moves to a new process on its own host. One gateway then serves both sides, under one attachment.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub is_local: bool,
 }
 
@@ -116,7 +116,7 @@ pub struct Ownership {
     displaced: Vec<Attachment>,
     migration: Option<Box<Migration>>,
     /// An operator vouches for the next writer.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     pub is_vouched_for: bool,
 }
 

@@ -44,7 +44,7 @@ pub struct Slots {
     accepted_losses: OrdMap<SlotId, AcceptedLoss>,
     digest: Digest,
     /// Their slots are in none of `moves`, `unheld` and `stand_ins`.
-    #[serde(default, with = "paddock_types::added")]
+    #[serde(default, with = "paddock_types::added::in_format_4")]
     absent: AbsentSeats,
 }
 
