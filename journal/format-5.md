@@ -42,5 +42,6 @@ Nothing tested that, since the only stored histories were of format 3.
 | Leave every unset field out of the digest, from format 5 on | Two neighbouring fields could then swap a value unnoticed, and format 4's fields need their own rule all the same. |
 | Mark the fields that format 4 has | Chosen. That set is closed, so new code needs to know nothing. |
 
-`simulated_runs_lead_to_the_states_that_0_4_0_derived_and_those_rise_to_the_newest_format` replays 31 simulated runs of format 4, and compares a hash of the state after every entry. It fails for a field that enters the digest, which was tried, and for a rule that does not wait for its feature.
-It has 537 of the 662 combinations of event, outcome and format that 311 runs showed. The simulator gives no command about mirrors, join tokens or conversions, so those have no such check.
+`simulated_runs_lead_to_the_states_that_0_4_0_derived_and_those_rise_to_the_newest_format` replays 36 simulated runs of format 4, and compares a hash of the state after every entry. It fails for a field that enters the digest, which was tried, and for a rule that does not wait for its feature.
+It has 448 of the 542 combinations of event, outcome and format that 389 runs showed. The simulator gives no command about mirrors, join tokens or conversions, so those have no such check.
+The first choice of runs had some that one aim of the simulator had founded in format 5. Trying a new field showed that, since the test failed with the cure too.

@@ -38,6 +38,7 @@ fn simulated_runs_lead_to_the_states_that_0_4_0_derived_and_those_rise_to_the_ne
     let runs: Vec<Vec<u8>> = decode(include_bytes!("data/runs-of-0.4.0.log")).unwrap();
     for (number, run) in runs.iter().enumerate() {
         let (settings, steps): Run = decode(run).unwrap();
+        assert!(settings.format <= Format::FOURTH);
         let mut state = State::genesis(settings);
         for (entry, hash) in steps {
             state.apply(&entry);
