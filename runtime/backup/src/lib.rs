@@ -34,7 +34,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{Disk, Kind, MirrorMark, Problem, Snapshot};
@@ -57,7 +57,7 @@ type Result<T> = std::result::Result<T, Problem>;
 
 /// One store, with the keys to it.
 pub struct Backups<'a> {
-    config: Config,
+    config: Arc<Config>,
     keys: Arc<keys::Keys>,
     store: store::Store,
     watcher: &'a dyn Watcher,
@@ -104,7 +104,16 @@ impl<'a> Backups<'a> {
     pub fn open(config: &Path, watcher: &'a dyn Watcher) -> Result<Self> {
         let config = Config::load(config)?;
         let keys = Arc::new(keys::Keys::load(&config.key)?);
-        Ok(Self { store: store::Store::open(&config)?, config, keys, watcher })
+        Ok(Self { store: store::Store::open(&config)?, config: Arc::new(config), keys, watcher })
+    }
+
+    /// The same, with this [limit](store::Store::within) on each call to the store.
+    pub fn within(&self, limit: Duration) -> Self {
+        self.through(self.store.within(limit))
+    }
+
+    fn through(&self, store: store::Store) -> Self {
+        Self { store, config: Arc::clone(&self.config), keys: Arc::clone(&self.keys), watcher: self.watcher }
     }
 }
 

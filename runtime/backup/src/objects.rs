@@ -147,7 +147,8 @@ impl<'a> Upload<'a> {
     fn send(&mut self) -> Result<()> {
         let Backups { store, keys, .. } = self.backups;
         let room = store.runtime.block_on(Arc::clone(&store.transit).acquire_many_owned(self.stream.mib()));
-        let (remote, keys, plain) = (store.remote.clone(), Arc::clone(keys), mem::take(&mut self.filling));
+        let (remote, keys, plain) =
+            (store.persistent().remote, Arc::clone(keys), mem::take(&mut self.filling));
         let name = self.stream.name_of(self.stream.objects);
         self.stream.objects += 1;
         self.sending.push_back(store.runtime.spawn(async move {
@@ -201,7 +202,7 @@ impl<'a> Download<'a> {
         let Backups { store, keys, .. } = self.backups;
         while self.fetching.len() < self.depth && self.next < self.stream.objects {
             let (remote, keys, transit) =
-                (store.remote.clone(), Arc::clone(keys), Arc::clone(&store.transit));
+                (store.persistent().remote, Arc::clone(keys), Arc::clone(&store.transit));
             let (name, mib, bytes) =
                 (self.stream.name_of(self.next), self.stream.mib(), self.stream.object_bytes);
             let spare = mem::take(&mut spare);

@@ -124,11 +124,12 @@ impl Backups<'_> {
         // The ages are by the store's clock.
         let probe = format!("{SIGNS}-time/{:016x}", rand::random::<u64>());
         self.store.put(&probe, Vec::new())?;
-        let now = self.store.describe(&probe)?.last_modified.timestamp();
+        let mut now = 0;
+        self.store.list(&format!("{SIGNS}-time"), |it| now = it.last_modified.timestamp().max(now))?;
         self.store.delete(vec![probe])?;
 
         let mut uploads = BTreeMap::<(Source, PointId, PointId), i64>::new();
-        self.store.list(DATA, |object| {
+        self.store.list_with_drafts(DATA, |object| {
             if let Some((source, rest)) = Source::of(object.location.as_ref())
                 && let [chain, point, _] = Vec::from_iter(rest.split('/'))[..]
                 && let (Ok(chain), Ok(point)) = (chain.parse(), point.parse())

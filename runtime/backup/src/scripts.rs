@@ -37,7 +37,7 @@ impl Backups<'_> {
                 let Some(object) = words.next() else { continue };
                 let checksum = words.next().and_then(|word| word.strip_prefix("sum=")?.parse().ok());
                 let name = format!("{folder}/{object}");
-                let unread = 0..self.store.describe(&name)?.size;
+                let unread = 0..self.store.size_of(&name)?;
                 let pieces = Pieces { store: &self.store, name, unread, piece: Bytes::new() };
                 let decoder = zstd::Decoder::new(pieces).map_err(|error| unreadable(error.into()))?;
                 chain.push((Reader::new(decoder).map_err(unreadable)?, checksum));
@@ -59,7 +59,7 @@ impl Read for Pieces<'_> {
         if self.piece.is_empty() && !self.unread.is_empty() {
             let range = self.unread.start..self.unread.end.min(self.unread.start + PIECE_BYTES);
             self.unread.start = range.end;
-            self.piece = self.store.get_range(&self.name, range).map_err(io::Error::other)?;
+            self.piece = self.store.persistent().get_range(&self.name, range).map_err(io::Error::other)?;
         }
         (&mut self.piece).reader().read(buffer)
     }

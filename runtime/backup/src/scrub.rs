@@ -6,6 +6,7 @@
 use paddock_admin_types::Problem;
 
 use crate::layout::{Manifest, Mark, Point, Source};
+use crate::store::is_of_store;
 use crate::{Backups, Result, in_parallel};
 
 /// Each has an object in memory twice.
@@ -44,7 +45,7 @@ impl Backups<'_> {
         let due = Vec::from_iter(turn.objects(point.id.nonce, stream.objects));
         let read = |&object: &u64| self.get_sealed(&stream.name_of(object), stream.object_bytes).map(drop);
         match in_parallel(&due, READERS, read).into_iter().collect() {
-            Err::<(), Problem>(problem) if problem.code != "store" => {
+            Err::<(), Problem>(problem) if !is_of_store(&problem) => {
                 self.mark(source, Mark::Damaged, point.id).and(Err(problem))
             }
             outcome => outcome,

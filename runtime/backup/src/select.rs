@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use crate::history::{Condition, History};
 use crate::layout::{Manifest, Point, Source};
+use crate::store::is_of_store;
 use crate::{Backups, DAMAGED, Result, digest, in_parallel};
 
 /// How many small requests are under way at once.
@@ -92,7 +93,7 @@ impl Backups<'_> {
             let source = &history.source;
             let was_deleted = || Ok::<_, Problem>(self.history(source)?.points().all(|it| it.id != point.id));
             match self.manifest(source, point) {
-                Err(problem) if problem.code == "store" => Err(problem),
+                Err(problem) if is_of_store(&problem) => Err(problem),
                 // A runner may have pruned its chain since the listing.
                 Err(problem) if problem.code == DAMAGED && was_deleted()? => Ok(None),
                 manifest => Ok(Some(Listed::new(source, point, manifest.ok(), history.is_sound(point)))),

@@ -12,6 +12,7 @@ use crate::history::History;
 use crate::layout::{Group, Manifest, Mark, Point, PointId, Source, VERSION};
 use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Upload};
 use crate::scrub::Turn;
+use crate::store::is_of_store;
 use crate::{Backups, Cluster, Result, damaged, digest};
 
 /// A restore reads all the points of a chain at once.
@@ -117,7 +118,7 @@ impl Backups<'_> {
         });
         let mut manifests = match checked {
             // If the store answers otherwise, it may refuse that object for ever, and so stop every later backup.
-            Err(problem) if problem.code != "store" || self.check_store().is_ok() => {
+            Err(problem) if !is_of_store(&problem) || self.check_store().is_ok() => {
                 self.watcher.remark(&format!("{} needs a full backup: {problem}", order.disk.name));
                 return Ok(None);
             }
@@ -182,11 +183,12 @@ impl Backups<'_> {
             ..self.store_snapshot(cluster, &folder, disk, snapshot, since)?
         };
         // If this fails, the manifest may be there all the same. So the data stays.
-        self.put_sealed(
+        let persistent = self.through(self.store.persistent());
+        persistent.put_sealed(
             &source.manifest_of(&point),
             &serde_json::to_vec(&manifest).expect("it is plain data"),
         )?;
-        self.store.put(&source.receipt_of(&point), Vec::new())?;
+        persistent.store.put(&source.receipt_of(&point), Vec::new())?;
         // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.
         if let Some(base) = base
             && !self.history(source)?.is_open(base.point)
@@ -239,7 +241,7 @@ impl Backups<'_> {
 
     fn check_upload(&self, folder: &str, sent: (u64, u64), last_write: SystemTime) -> Result<()> {
         let mut found = (0, 0);
-        self.store.list(folder, |object| found = (found.0 + 1, found.1 + object.size))?;
+        self.store.persistent().list(folder, |object| found = (found.0 + 1, found.1 + object.size))?;
         if found != sent || last_write.elapsed().is_ok_and(|pause| pause > MAX_PAUSE) {
             let cause =
                 format!("{folder} has {} of {} objects, or the runner was paused for a day", found.0, sent.0);

@@ -5,7 +5,6 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
@@ -14,11 +13,9 @@ use crate::config::{Bucket, Config};
 use crate::keys::Keys;
 use crate::layout::SIGNS;
 use crate::objects::WRONG_KEY;
-use crate::store::Store;
+use crate::store::{Store, no_store};
 use crate::{Backups, Result, Watcher, file_error};
 
-/// A promotion must not wait for long on a store that was lost with the other site.
-const STORE_PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_POLICY: &str = r#"
 [policy.nightly]
 label = "backup=nightly"
@@ -104,7 +101,12 @@ pub(crate) fn create_config(
         |cause| Problem::new(Kind::Invalid, "bad_config", "cannot write that configuration").because(cause);
     let text = toml::to_string(&head).map_err(|error| invalid(error.to_string()))?;
     let config = Config::parse(&text, path).map_err(invalid)?;
-    let backups = Backups { store: Store::open(&config)?, config, keys: Arc::new(keys), watcher };
+    let backups = Backups {
+        store: Store::open_unprepared(&config)?,
+        config: Arc::new(config),
+        keys: Arc::new(keys),
+        watcher,
+    };
     let text = text + &tables(&backups)?;
     let needs_sign = backups.may_join(matches!(key, NewKey::Generated { .. }))?;
 
@@ -180,14 +182,8 @@ impl Backups<'_> {
     /// Fails unless this is the store that `init` has prepared, for these keys. A folder that is not mounted is empty.
     pub(crate) fn check_store(&self) -> Result<()> {
         let mut signs = Vec::new();
-        self.store.list_within(STORE_PATIENCE, SIGNS, |object| signs.push(object.location.to_string()))?;
-        let mut outcome = Err(Problem::new(
-            Kind::NotFound,
-            "no_store",
-            format!("{} is no store of backups", self.config.store),
-        )
-        .because(format!("it has no {SIGNS}"))
-        .next("mount it, or correct the configuration; paddock backup init prepares a new one"));
+        self.store.list(SIGNS, |object| signs.push(object.location.to_string()))?;
+        let mut outcome = Err(no_store(&self.config.store));
         for sign in signs {
             outcome = outcome.or_else(|_| self.get_sealed(&sign, 0).map(drop));
         }
