@@ -14,6 +14,7 @@ mod handovers;
 mod leveller;
 mod links;
 mod move_planner;
+mod retirements;
 mod scan;
 mod stopwatches;
 mod stray_copies;

@@ -4,15 +4,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Event, Reports, SpaceEstimate, State, store_of};
+use paddock_membership::{Event, Reports, SpaceEstimate, State};
 use paddock_placement::Placements;
-use paddock_types::{DriveId, Peer, Position, Time};
+use paddock_types::{Position, Time};
 
 use crate::Tuning;
 use crate::batch::Batch;
 use crate::evening::Evening;
 use crate::flapping::CatchUps;
 use crate::full_drives::FullDrives;
+use crate::retirements::Retirements;
 use crate::scan::{NeededMove, Scan};
 
 /// The pause between two slices of work, in which the control thread does its other duties.
@@ -30,6 +31,7 @@ pub(crate) struct MovePlanner {
     evening: Evening,
     catch_ups: CatchUps,
     full_drives: FullDrives,
+    retirements: Retirements,
     last_batch_finished: Time,
     /// The position of the state from which the last batch was begun.
     last_batch_position: Position,
@@ -54,6 +56,7 @@ impl MovePlanner {
             evening: Evening::default(),
             catch_ups: CatchUps::default(),
             full_drives: FullDrives::default(),
+            retirements: Retirements::default(),
             last_batch_finished: Time::ZERO,
             last_batch_position: Position(0),
             next_batch: Time::NEVER,
@@ -100,28 +103,9 @@ impl MovePlanner {
         let steps = self.batch.take().map(|batch| batch.steps).filter(|steps| !steps.is_empty());
         self.last_batch_finished = now;
         self.next_batch = self.schedule(state);
-        // An old copy may still have the last good copy of a block.
-        let is_empty = |drive: DriveId| {
-            reports.contains_key(&Peer::Node(drive.host()))
-                && store_of(reports, drive).is_none_or(|it| !it.has_copies)
-        };
-        let has_offered_all = |drive| {
-            (state.is_out(drive) && !state.awaits_release(drive))
-                || (state.is_present(drive) && is_empty(drive))
-        };
-        let nodes = state.members().filter(|&(node, member)| {
-            state.may_retire(node)
-                && (member.is_given_up || state.drives_of(node).all(|(drive, _)| has_offered_all(drive)))
-        });
-        let drives = state.drives_to_retire().filter(|&drive| has_offered_all(drive));
-        let drives = drives.filter_map(|drive| {
-            Some(Event::RetireDrive { drive, rejoin_epoch: state.drive(drive)?.rejoin_epoch })
-        });
-        nodes
-            .map(|(node, _)| Event::Retire { node })
-            .chain(drives)
-            .chain(steps.map(Event::Rebalance))
-            .collect()
+        let mut events = self.retirements.poll(state, reports);
+        events.extend(steps.map(Event::Rebalance));
+        events
     }
 
     pub(crate) fn deadline(&self) -> Time {

@@ -13,6 +13,7 @@ mod copy;
 mod damage;
 mod disk;
 mod drain;
+mod giving_up;
 mod group;
 mod history;
 mod invariants;

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use cluster::*;
 use paddock_membership::*;
+use paddock_types::ObjectId;
 
 fn with_drives(nodes: usize, gibibytes: &[u64]) -> Cluster {
     let mut cluster = Cluster::new(0, 0);
@@ -93,4 +94,65 @@ fn a_fence_waits_for_every_drive_that_is_present_and_not_for_one_that_has_hung()
     assert!(cluster.state.may_ignore_fence(fence, &cluster.reports));
     cluster.order(departure(&cluster, "n1/2", Trouble::Hung)).unwrap();
     assert!(!cluster.state.may_ignore_fence(fence, &cluster.reports));
+}
+
+fn remove(cluster: &mut Cluster, name: &str) -> Outcome {
+    cluster.command(Command::RemoveDrive { drive: drive(name) })
+}
+
+/// The drive lists a block of one of its slots.
+fn list_damage(cluster: &mut Cluster, name: &str) {
+    let slot = cluster.state.slots_of(drive(name)).next().unwrap();
+    let blocks = vec![BlockId { object: ObjectId { slot, ..ObjectId::default() }, block: 0 }];
+    cluster.order(Event::Damaged { drive: drive(name), blocks }).unwrap();
+}
+
+fn repair(cluster: &mut Cluster, name: &str) {
+    cluster.order(Event::Damaged { drive: drive(name), blocks: Vec::new() }).unwrap();
+}
+
+#[test]
+fn a_node_whose_heartbeats_say_nothing_of_its_store_does_not_pass_for_empty() {
+    let mut cluster = with_drives(4, &[1000]).with_disks(1);
+    cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock: 0 }).unwrap();
+    let stores = std::mem::take(&mut cluster.report("n1").stores);
+    cluster.run_for(seconds(60));
+    assert!(cluster.state.may_retire(id("n1")), "it has left, or still has seats");
+
+    cluster.report("n1").stores = stores;
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
+}
+
+#[test]
+fn an_absent_drive_retires_only_while_no_drive_knows_of_damage() {
+    let mut cluster = with_drives(3, &[1000; 2]).with_disks(1);
+    remove(&mut cluster, "n1/1").unwrap();
+    cluster.order(departure(&cluster, "n1/1", Trouble::Errors)).unwrap();
+    cluster.store("n1/2").has_unlisted_damage = true;
+    cluster.run_for(seconds(60));
+    assert!(cluster.state.slot_count(drive("n1/1")) == 0 && !cluster.drive("n1/1").is_removed());
+
+    list_damage(&mut cluster, "n1/2");
+    cluster.store("n1/2").has_unlisted_damage = false;
+    cluster.run_for(seconds(5));
+    assert!(!cluster.drive("n1/1").is_removed());
+
+    repair(&mut cluster, "n1/2");
+    cluster.run_for(seconds(5));
+    assert!(cluster.drive("n1/1").is_removed());
+}
+
+#[test]
+fn a_node_does_not_retire_without_an_absent_drive_that_may_have_a_last_good_copy() {
+    let mut cluster = with_drives(4, &[1000; 2]).with_disks(1);
+    cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock: 0 }).unwrap();
+    cluster.order(departure(&cluster, "n1/1", Trouble::Errors)).unwrap();
+    list_damage(&mut cluster, "n2/1");
+    cluster.run_for(seconds(60));
+    assert!(cluster.state.is_out(drive("n1/1")) && cluster.state.may_retire(id("n1")));
+
+    repair(&mut cluster, "n2/1");
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
 }

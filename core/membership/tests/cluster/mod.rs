@@ -337,6 +337,7 @@ impl Cluster {
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         loop {
+            self.report_epoch();
             let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
             events.extend(if self.fills { self.move_reports() } else { Vec::new() });
             if !events.is_empty() {
@@ -346,6 +347,16 @@ impl Cluster {
                 self.now = self.balancer.deadline().min(end);
             } else {
                 return;
+            }
+        }
+    }
+
+    /// The stores of the drives that are present report that they have installed the latest epoch.
+    fn report_epoch(&mut self) {
+        for (drive, _) in self.state.drives().filter(|(_, it)| it.state.is_present()) {
+            let stores = self.reports.get_mut(&Peer::Node(drive.host())).map(|it| &mut it.report.stores);
+            if let Some(stores) = stores.filter(|it| it.get(drive).is_some()) {
+                stores.entry(drive).epoch = self.state.epoch();
             }
         }
     }

@@ -66,16 +66,14 @@ pub(super) async fn change(
     cluster.command(key, make).await.map(drop)
 }
 
-/// A node that is running hands its good copies over before it goes. If damage is found later, it is let back in.
+/// A drive that is running hands its good copies over before it goes.
 fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
-    if !view.is_host_present(node) && view.drives_of(node).any(|(drive, _)| view.backs_damaged_copies(drive))
-    {
-        let message = format!("cannot remove {}", view.name_of(node));
-        return Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", message)
-            .because("it may have the last good copy of blocks that are damaged on other nodes")
-            .next("start it first; if it is gone for good, add --force"));
-    }
-    Ok(())
+    let Some(cause) = view.drives_of(node).find_map(|(drive, _)| view.reason_to_keep(drive)) else {
+        return Ok(());
+    };
+    Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot remove {}", view.name_of(node)))
+        .because(cause)
+        .next("start it first; if it is gone for good, add --force"))
 }
 
 /// A removed node exits, and the guests of its gateway would then wait for good.

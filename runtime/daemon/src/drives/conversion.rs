@@ -10,6 +10,7 @@ use std::io;
 use std::time::Duration;
 
 use paddock_device::{Eraser, FileError, StoreFile};
+use paddock_membership::Conversion;
 use paddock_page_store::format::{Label, PAGE, SUPERBLOCKS};
 use paddock_store_api::OpenError;
 use paddock_types::{Epoch, StoreId};
@@ -36,11 +37,15 @@ impl Drives {
     pub(super) fn close_for_conversion(&self, drive: &Drive) -> Option<Closed> {
         let (view, open) = (self.view(), drive.open()?);
         let record = view.drive(drive.id).filter(|it| it.conversion.is_some() && it.state.is_present())?;
-        let store = open.report().store()?.watermark.store;
+        let report = open.report().store()?;
+        let store = report.watermark.store;
+        // An old copy may be the last good one of a block, until the replica has offered it and deleted it.
+        let is_empty = !report.has_copies && report.epoch >= view.epoch();
         let is_due = view.host_of(drive.id).session == self.handle.wait().0.plane.session
             && self.lease() > self.host.clock.now()
             && self.host.key.get().is_some()
             && record.watermark.store == store
+            && (is_empty || record.conversion == Some(Conversion::InPlace))
             && view.may_erase_drive(drive.id);
         is_due.then(|| {
             open.stop();
