@@ -1,5 +1,6 @@
 //! `paddock scrub`: has nodes check all their blocks now, and waits until what they found is repaired.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -62,7 +63,11 @@ impl Args {
         }
         drop(waiting);
         let mut skipped = client.drives()?;
-        skipped.retain(|drive| !drive.is_present() && nodes.iter().any(|node| node.name == drive.node));
+        skipped.retain(|drive| {
+            let is_left_out =
+                |scrub: &Scrub| !drive.is_present() || scrub.skipped_drives.contains(&drive.name);
+            scrubs.iter().any(|scrub| scrub.node == drive.node && is_left_out(scrub))
+        });
         let skipped = Vec::from_iter(skipped.into_iter().map(|drive| drive.name));
         if !skipped.is_empty() {
             text += &format!("\nnot checked, since they are away or have failed: {}", list(&skipped));
@@ -115,31 +120,36 @@ fn check_repaired(scrubs: &[Scrub]) -> Outcome {
     }
 }
 
-/// A new process knows nothing of what its predecessor has read or found.
+/// Neither a new process nor a drive that was opened again knows what was read or found before.
 fn update(client: &Client, node: &Node, scrub: &mut Scrub) -> Outcome {
     let latest = client.scrub(node)?;
     // Somebody else may have asked the new process for a scrub.
     if !latest.running && client.boot_of(node)?.session != node.session {
-        return Err(Problem::new(
-            Kind::Failed,
-            "scrub_interrupted",
-            format!("{} was not scrubbed", node.name),
-        )
-        .because("it has restarted meanwhile")
-        .next("look at its log; then scrub it again"));
+        return Err(interrupted(&node.name, "it has restarted meanwhile"));
     }
-    *scrub = counted_from(scrub, latest);
+    *scrub = counted_from(scrub, latest)?;
     Ok(())
 }
 
+fn interrupted(node: &str, cause: &str) -> Problem {
+    Problem::new(Kind::Failed, "scrub_interrupted", format!("{node} was not scrubbed"))
+        .because(cause)
+        .next("look at its log; then scrub it again")
+}
+
 /// Our scrub may have ended, and somebody else's begun, since we last asked.
-fn counted_from(ours: &Scrub, latest: Scrub) -> Scrub {
+fn counted_from(ours: &Scrub, latest: Scrub) -> Outcome<Scrub> {
+    if !latest.requested {
+        return Err(interrupted(&ours.node, "one of its drives was opened again meanwhile"));
+    }
     let between = latest.earlier_damaged_blocks.saturating_sub(ours.earlier_damaged_blocks);
-    Scrub {
+    let skipped = BTreeSet::from_iter(ours.skipped_drives.iter().chain(&latest.skipped_drives).cloned());
+    Ok(Scrub {
         damaged_blocks: ours.damaged_blocks.max(between + latest.damaged_blocks),
         earlier_damaged_blocks: ours.earlier_damaged_blocks,
+        skipped_drives: skipped.into_iter().collect(),
         ..latest
-    }
+    })
 }
 
 #[cfg(test)]
@@ -156,14 +166,22 @@ mod tests {
             earlier_damaged_blocks,
             repairing: false,
             unrepaired_blocks: 0,
+            skipped_drives: Vec::new(),
         }
     }
 
     #[test]
     fn damage_counts_although_another_scrub_has_begun_before_it_was_seen() {
-        let ours = counted_from(&scrub(5, 0), scrub(37, 0));
+        let ours = counted_from(&scrub(5, 0), scrub(37, 0)).unwrap();
         assert_eq!(ours.damaged_blocks, 32);
-        assert_eq!(counted_from(&ours, scrub(37, 1)).damaged_blocks, 33);
+        assert_eq!(counted_from(&ours, scrub(37, 1)).unwrap().damaged_blocks, 33);
+    }
+
+    #[test]
+    fn a_drive_that_was_away_at_any_time_stays_named_as_not_checked() {
+        let away = Scrub { skipped_drives: vec!["n1/2".into()], ..scrub(0, 0) };
+        let ours = counted_from(&scrub(0, 0), away).unwrap();
+        assert_eq!(counted_from(&ours, scrub(0, 0)).unwrap().skipped_drives, ["n1/2"]);
     }
 
     #[test]

@@ -335,3 +335,40 @@ fn as_root_a_drive_that_is_removed_while_its_erasing_is_interrupted_stays_remove
         log().contains("is removed, and can be pulled")
     });
 }
+
+#[test]
+fn a_node_without_its_key_formats_no_drive_once_the_format_has_risen() {
+    let rig = Rig::with(&Options { hold_format: Some(Format::THIRD), ..three_nodes() });
+    fs::remove_file(rig.dir().join("authority.pem")).unwrap();
+    rig.let_the_format_rise();
+    let folder = rig.dir().join("new");
+    fs::create_dir(&folder).unwrap();
+
+    let added = rig.attempt(&format!("drive add n2 {} --capacity 256M", folder.display()));
+    assert!(String::from_utf8_lossy(&added.stderr).contains("no key yet"), "{added:?}");
+
+    rig.stop(&["n2"]).unwrap();
+    rig.wipe(&["n2"]).unwrap();
+    rig.start(&["n2"]).unwrap();
+    until("the drive waits for the key", || {
+        String::from_utf8_lossy(&rig.attempt("drive list n2").stdout).contains("no key yet")
+    });
+    assert!(Label::find(&mut StoreFile::peek(&rig.dir().join("n2/data/store")).unwrap()).is_err());
+}
+
+/// The drive is so large and slow that its erasing would last for minutes.
+#[test]
+fn as_root_a_node_that_restarts_while_its_only_drive_is_erased_is_back_at_once() {
+    let rig = Rig::with(&Options { on_loop_devices: true, capacity_bytes: 64 << 30, ..three_nodes() });
+    let log = || fs::read_to_string(rig.process("n2").log).unwrap();
+    rig.fail_drive("n2/1", Some(Fault::Slow)).unwrap();
+    rig.encrypt("n2/1 --force");
+    until("the erasing has begun", || log().contains("is being erased"));
+    let session = rig.member("n2").session;
+
+    rig.kill(&["n2"]).unwrap();
+    rig.start(&["n2"]).unwrap();
+
+    until("n2 has rejoined", || rig.member("n2").session != session);
+    assert_eq!(rig.json::<Value>("drive list n2")[0]["being_encrypted"], true);
+}

@@ -30,6 +30,8 @@ pub struct DriveStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Opening,
+    /// It is being overwritten, to be encrypted. Nobody waits for it meanwhile.
+    Erasing,
     /// Its store is open. It has had work and completed none for this long. A saturated drive is slow, but still
     /// completes operations.
     Serving {
@@ -81,7 +83,7 @@ impl DriveStatus {
         let trouble = match self.condition {
             Condition::Serving { .. } => self.is_hung(lease).then_some(Trouble::Hung),
             Condition::Stopped => Some(Trouble::Errors),
-            Condition::Opening | Condition::Missing => Some(Trouble::Missing),
+            Condition::Opening | Condition::Erasing | Condition::Missing => Some(Trouble::Missing),
         };
         let cut = |text: &str| text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned();
         Diagnosis {

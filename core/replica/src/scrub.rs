@@ -34,7 +34,7 @@ pub(crate) struct Scrub {
 /// The progress or the result of the last pass that an operator asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubProgress {
-    /// Whether this process has been asked for a pass. If not, the counts say nothing about the store.
+    /// Whether this opening of the drive has been asked for a pass. If not, the counts say nothing about the store.
     pub requested: bool,
     /// Whether the pass is still reading.
     pub running: bool,

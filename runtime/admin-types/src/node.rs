@@ -161,7 +161,7 @@ super::json! {
     /// The progress or the result of the last scrub that an operator has started on one node.
     pub struct Scrub {
         pub node: String,
-        /// Whether one was started since the node's process did. A restart ends a scrub, and forgets its result.
+        /// Whether one was started since each drive that serves was last opened. A drive that closes forgets its result.
         pub requested: bool,
         /// Whether it is still reading.
         pub running: bool,
@@ -177,6 +177,9 @@ super::json! {
         /// Damaged blocks for which no good copy was found, up to 64.
         #[serde(default)]
         pub unrepaired_blocks: u64,
+        /// The drives that these counts leave out, because they are away or have failed.
+        #[serde(default)]
+        pub skipped_drives: Vec<String>,
     }
 }
 

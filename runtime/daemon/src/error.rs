@@ -54,6 +54,11 @@ pub enum DaemonError {
     #[error("none of the node's drives can be opened: {0}")]
     NoDrive(String),
     #[error(
+        "a new drive must be encrypted, and its node has no key yet\n  \
+         next:  start the node that keeps the authority, or run `paddock credential renew {0}` on the drive's host"
+    )]
+    NoNodeKey(PathBuf),
+    #[error(
         "this virtual machine's hardware clock has jumped, so the node stops\n  \
          cause: the machine was paused, copied, or reverted to a snapshot, and may have forgotten writes\n  \
          next:  start the node again; it then verifies its data, as after a loss of power"

@@ -122,8 +122,9 @@ impl Handle {
         self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum { seen }));
     }
 
-    /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over each drive that serves.
-    pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
+    /// The progress of this node's scrub, and the names of the drives that it leaves out because they do not serve.
+    /// With `start`, it first scrubs the event log and begins a pass over each other drive.
+    pub async fn scrub(&self, start: bool) -> Result<(ScrubProgress, Vec<String>), Unavailable> {
         let Some(log) = &self.0.log else { return Err(Unavailable) };
         if start {
             let (answer, answered) = oneshot::channel();
@@ -131,9 +132,12 @@ impl Handle {
             answered.await.map_err(|_| Unavailable)?;
         }
         let view = self.view();
-        let present = view.drives_of(NodeId::of(self.name())).filter(|&(id, _)| view.is_present(id));
-        let mut answers = Vec::new();
-        for drive in present.filter_map(|(id, _)| self.drives().get_open(id.number())) {
+        let (mut answers, mut skipped) = (Vec::new(), Vec::new());
+        for (id, _) in view.drives_of(NodeId::of(self.name())).filter(|(_, it)| !it.is_removed()) {
+            let Some(drive) = self.drives().get_open(id.number()).filter(|_| view.is_present(id)) else {
+                skipped.push(view.drive_label(id));
+                continue;
+            };
             let (answer, answered) = oneshot::channel();
             drive.mailbox().offer(DriveInput::Scrub { start, answer });
             answers.push(answered);
@@ -142,7 +146,7 @@ impl Handle {
         for answered in answers {
             all.push(timeout_at(deadline, answered).await.ok().and_then(Result::ok).ok_or(Unavailable)?);
         }
-        all.into_iter().reduce(ScrubProgress::plus).ok_or(Unavailable)
+        Ok((all.into_iter().reduce(ScrubProgress::plus).ok_or(Unavailable)?, skipped))
     }
 
     /// Gives this node a blank block device or a folder, and returns the drive's number. One of its own drives is opened

@@ -173,8 +173,9 @@ fn encode_drives(out: &mut Exposition<'_>, shared: &Shared, drives: &Drives) -> 
     let help = "Whether the drive has failed, hangs or is missing";
     let mut failed = out.0.encode_descriptor("drive_failed", help, None, MetricType::Gauge)?;
     for (drive, _) in &drives {
-        let is_failed = !matches!(drive.condition, Condition::Opening | Condition::Serving { .. })
-            || view.as_ref().and_then(|view| view.drive(drive.id)).is_some_and(|it| it.is_failed());
+        let is_failed =
+            !matches!(drive.condition, Condition::Opening | Condition::Erasing | Condition::Serving { .. })
+                || view.as_ref().and_then(|view| view.drive(drive.id)).is_some_and(|it| it.is_failed());
         let labels = [
             ("drive", name(drive)),
             ("path", escape_label(&drive.info.path)),

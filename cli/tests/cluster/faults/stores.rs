@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_admin_types::{Intent, NodeChange, NodeState};
+use paddock_admin_types::{Drive, Intent, NodeChange, NodeState};
 use paddock_daemon::Config;
 use paddock_dev::Options;
 use paddock_load::nbd::{self, Errno};
@@ -161,8 +161,31 @@ fn scrub_does_not_report_the_result_of_another_that_followed_a_restart() {
     assert!(!has_succeeded, "{said}");
 }
 
-/// Whether a command succeeds that is paused while its node restarts, and what it says.
+#[test]
+fn scrub_gives_no_all_clear_for_a_drive_that_is_opened_again_before_it_has_ended() {
+    let (has_succeeded, said) = scrub_across(|rig| {
+        let old = rig.json::<Vec<Drive>>("drive list n1").remove(0);
+        let folder = Path::new(&old.path).parent().unwrap().display();
+        rig.run(&format!("drive add n1 {folder} --capacity {}", old.size_bytes + (64 << 20)));
+        until("the drive has grown", || {
+            rig.json::<Vec<Drive>>("drive list n1")[0].size_bytes > old.size_bytes
+        });
+        rig.settle();
+    });
+    assert!(!has_succeeded, "{said}");
+}
+
 fn scrub_across_a_restart(after_restart: impl FnOnce(&Rig)) -> (bool, String) {
+    scrub_across(|rig| {
+        rig.kill(&["n1"]).unwrap();
+        rig.start(&["n1"]).unwrap();
+        rig.settle();
+        after_restart(rig);
+    })
+}
+
+/// Whether a scrub of n1 succeeds that is paused meanwhile, and what it says.
+fn scrub_across(meanwhile: impl FnOnce(&Rig)) -> (bool, String) {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     rig.run("disk create probe 64M");
     let mut probe = rig.client("probe");
@@ -182,10 +205,7 @@ fn scrub_across_a_restart(after_restart: impl FnOnce(&Rig)) -> (bool, String) {
         caught.is_some()
     });
 
-    rig.kill(&["n1"]).unwrap();
-    rig.start(&["n1"]).unwrap();
-    rig.settle();
-    after_restart(&rig);
+    meanwhile(&rig);
     let command = caught.unwrap();
     command.resume();
 

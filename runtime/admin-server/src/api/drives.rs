@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Drive, Growth, Kind, MaintenanceReservation, Name, NewDrive, Preview, Problem};
-use paddock_daemon::{CandidateError, DriveError};
+use paddock_daemon::{CandidateError, DaemonError, DriveError};
 use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Conversion, Protection, View, store_of};
 use paddock_types::{DriveId, NodeId};
@@ -290,6 +290,7 @@ pub fn drive_problem(error: DriveError) -> Problem {
         DriveError::StillWorks(_) => (Kind::Unsafe, "drive_works"),
         DriveError::MayBeNeeded { .. } => (Kind::Unsafe, "unsafe_to_remove"),
         DriveError::NotRecorded(_) => (Kind::Failed, "cannot_write"),
+        DriveError::Daemon(DaemonError::NoNodeKey(_)) => (Kind::Unsafe, "cannot_encrypt"),
         DriveError::NoNumber | DriveError::Daemon(_) => (Kind::Failed, "system"),
     };
     Problem::from_error(kind, code, &error)

@@ -68,7 +68,7 @@ pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> JsonResult<Sc
 }
 
 async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonResult<Scrub> {
-    let progress = handle.scrub(start).await?;
+    let (progress, skipped_drives) = handle.scrub(start).await?;
     Ok(Json(Scrub {
         node: handle.name().to_owned(),
         requested: progress.requested,
@@ -78,6 +78,7 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
         earlier_damaged_blocks: progress.earlier_damaged_blocks,
         repairing: progress.blocks_left.is_none(),
         unrepaired_blocks: progress.blocks_left.unwrap_or_default(),
+        skipped_drives,
     }))
 }
 

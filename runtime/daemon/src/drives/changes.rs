@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use paddock_device::{CandidateError, StoreFile, is_block_device, serial_of};
 use paddock_membership::View;
-use paddock_process::Condition;
 use paddock_store_api::Device;
 use paddock_types::{DriveId, NodeId};
 use tokio::sync::oneshot;
@@ -204,8 +203,7 @@ impl Drives {
     /// is the removed one, and would join once it had been formatted.
     fn may_be_newcomer(&self, drive: &Drive, removed: &paddock_membership::Drive) -> bool {
         let status = drive.status(self.host.clock.now());
-        matches!(status.condition, Condition::Opening | Condition::Serving { .. })
-            && status.problem != super::conversion::BEING_ERASED
+        matches!(drive.state().phase, Phase::Opening | Phase::Unformatted | Phase::Open(_))
             && status.report.is_none_or(|it| it.watermark.store != removed.watermark.store)
     }
 
@@ -237,6 +235,7 @@ impl Drives {
         };
         let Some(drive) = known else {
             let offer = Offer::check(offered, capacity, false)?;
+            self.key_for_new_store().transpose()?;
             for other in self.all().iter().filter(|it| self.answers(it)) {
                 let store = other.state().path.clone();
                 offer.check_beside(&store)?;
@@ -309,7 +308,8 @@ impl Drives {
         let drive = self.enlist(config);
         Supervisor::start(self, Arc::clone(&drive))?;
         set_aside?;
-        comes_within(DEVICE_TIMEOUT, || !matches!(drive.state().phase, Phase::Opening)).await;
+        comes_within(DEVICE_TIMEOUT, || !matches!(drive.state().phase, Phase::Opening | Phase::Unformatted))
+            .await;
         let problem = drive.state().problem.clone();
         if !problem.is_empty() {
             return Err(DriveError::DoesNotOpen { name: self.host.drive_name(number), problem });

@@ -20,7 +20,7 @@ use super::Drives;
 use super::drive::{Drive, Phase};
 use crate::DaemonError;
 
-pub(super) const BEING_ERASED: &str = "it is being erased, to be encrypted";
+const BEING_ERASED: &str = "it is being erased, to be encrypted";
 /// How long a closed drive waits for the log to record that. Then it serves again.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -49,7 +49,7 @@ impl Drives {
             && view.may_erase_drive(drive.id);
         is_due.then(|| {
             open.stop();
-            drive.set_phase(Phase::Opening, BEING_ERASED.into());
+            drive.set_phase(Phase::Erasing, BEING_ERASED.into());
             self.handle.wait().0.plane.tell_liveness(paddock_process::ToLiveness::DrivesChanged);
             Closed { store, rejoin_epoch: record.rejoin_epoch }
         })
@@ -90,7 +90,7 @@ impl Drives {
 
     pub(super) fn erase(&self, drive: &Drive, label: Label, mut file: StoreFile) -> Result<(), DaemonError> {
         info!("{} is being erased, to be encrypted", self.describe(drive));
-        drive.set_phase(Phase::Opening, BEING_ERASED.into());
+        drive.set_phase(Phase::Erasing, BEING_ERASED.into());
         let overwrite = || -> Result<(), OpenError> {
             // A crash may have left one copy of the old label.
             label.begin_erasing(&mut file)?;

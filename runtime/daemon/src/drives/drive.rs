@@ -51,6 +51,10 @@ pub(super) struct State {
 #[derive(Clone)]
 pub(super) enum Phase {
     Opening,
+    /// It is being overwritten and formatted, to be encrypted. That can take hours.
+    Erasing,
+    /// It is blank, and only the cluster can say how to format it.
+    Unformatted,
     Open(Arc<OpenDrive>),
     /// An error has ended its thread, or keeps it from opening.
     Stopped,
@@ -128,11 +132,14 @@ impl Drive {
         let state = self.state();
         let stalled_for = self.first_reads.busy_for(now);
         let condition = match &state.phase {
-            Phase::Opening if stalled_for > SLOW_OPENING => Condition::Serving { stalled_for },
+            Phase::Opening | Phase::Erasing if stalled_for > SLOW_OPENING => {
+                Condition::Serving { stalled_for }
+            }
             Phase::Opening => Condition::Opening,
+            Phase::Erasing => Condition::Erasing,
             Phase::Open(open) => Condition::Serving { stalled_for: open.stalled_for(now) },
             Phase::Stopped => Condition::Stopped,
-            Phase::Missing => Condition::Missing,
+            Phase::Missing | Phase::Unformatted => Condition::Missing,
         };
         let (path, serial) = (state.path.to_string_lossy().into_owned(), state.serial.clone());
         let protection = if state.is_encrypted { Protection::Encrypted } else { Protection::Plain };

@@ -15,8 +15,9 @@ use paddock_types::NodeKey;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use super::Drives;
 use crate::config::state_folder;
-use crate::{Config, Handle};
+use crate::{Config, DaemonError, Handle};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const MAX_RETRY: Duration = Duration::from_secs(60);
@@ -55,6 +56,22 @@ fn own_file(credential: &Credential, state_folder: &Path) -> PathBuf {
     state_folder.join(format!("key-{name}-{cluster:.16}.pem"))
 }
 
+impl Drives {
+    /// The key for a blank drive, which is `None` only in a cluster that cannot encrypt drives yet. There is no answer
+    /// while the node must hear the cluster's format first. Its view is recent enough for that once it has a lease.
+    ///
+    /// To have the key does not show the format, since `credential issue` gives it whenever it cannot learn that.
+    pub(super) fn key_for_new_store(&self) -> Option<Result<Option<NodeKey>, DaemonError>> {
+        let (keeper, is_heard) = (&self.host.key, self.lease() > self.host.clock.now());
+        let key = keeper.get();
+        if (key.is_some() && !keeper.is_held_back) || self.handle.get()?.view().has(ENCRYPTED_DRIVES) {
+            Some(key.map(Some).ok_or_else(|| DaemonError::NoNodeKey(keeper.credential_file.clone())))
+        } else {
+            is_heard.then_some(Ok(None))
+        }
+    }
+}
+
 impl KeyKeeper {
     pub(crate) fn new(config: &Config, credential: &Credential) -> Self {
         let folder = state_folder(&config.credential);
@@ -69,12 +86,6 @@ impl KeyKeeper {
 
     pub(super) fn get(&self) -> Option<NodeKey> {
         self.key.get().copied()
-    }
-
-    /// Whether a new store is to be encrypted. To have the key is not enough, since `credential issue` gives it whenever
-    /// it cannot learn the cluster's format. A starting node has no `handle` yet.
-    pub(super) fn encrypts_new_stores(&self, handle: Option<&Handle>) -> bool {
-        !self.is_held_back || handle.is_some_and(|it| it.view().has(ENCRYPTED_DRIVES))
     }
 
     /// Returns once the node has its key.

@@ -102,13 +102,17 @@ impl Drives {
         Ok(drives)
     }
 
-    /// Waits until one drive is open. Fails if none can be, since such a node would be of no use.
+    /// Waits until one drive is open, or will be without an operator's help although the node must not wait for that.
+    /// Fails if none can be, since such a node would be of no use.
     pub(crate) async fn until_one_is_open(self: &Arc<Self>) -> Result<(), DaemonError> {
         tokio::spawn(Arc::clone(self).log_slow_openings());
         let mut notified_at = None;
         loop {
             let phases = Vec::from_iter(self.all().iter().map(|drive| drive.state().phase.clone()));
-            if phases.iter().any(|phase| matches!(phase, Phase::Open(_))) {
+            if phases
+                .iter()
+                .any(|phase| matches!(phase, Phase::Open(_) | Phase::Erasing | Phase::Unformatted))
+            {
                 return Ok(());
             }
             if !phases.iter().any(|phase| matches!(phase, Phase::Opening)) {

@@ -16,7 +16,7 @@ use paddock_page_store::format::{Label, Superblock};
 use paddock_page_store::{Encryption, Keys, Salt, Secret, Settings, Store};
 use paddock_process::{ToLiveness, ToReplica};
 use paddock_store_api::{Device, OpenError};
-use paddock_types::StoreId;
+use paddock_types::{NodeKey, StoreId};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::{error, info, warn};
 
@@ -39,6 +39,8 @@ const RELAPSE_FACTOR: u32 = 8;
 const PROBATION: Duration = Duration::from_secs(24 * 3600);
 /// Such a drive waits no longer than this while the cluster cannot do without it.
 const NEEDED_RETRY: Duration = Duration::from_secs(5);
+/// How often a blank drive looks whether its node has learnt the cluster's format.
+const FORMAT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// One check in this many looks whether the drive has grown.
 const CHECKS_FOR_GROWTH: u32 = 10;
 /// The size of some file systems varies with what else is in their pool.
@@ -82,7 +84,7 @@ impl Supervisor {
                         self.drives.report(&self.drive, Phase::Stopped, &error);
                     }
                     has_served = true;
-                    if matches!(self.drive.state().phase, Phase::Opening) {
+                    if matches!(self.drive.state().phase, Phase::Opening | Phase::Erasing) {
                         pause = Duration::ZERO;
                         continue;
                     }
@@ -150,16 +152,13 @@ impl Supervisor {
         if let Some(seen) = seen {
             file.adopt_blank_part(&seen);
         }
-        let may_be_twin = file.fixed_bytes().is_some()
-            && !shows_its_twins(&path)
-            && matches!(Label::find(&mut file), Err(OpenError::Blank));
+        let is_blank = |file: &mut StoreFile| matches!(Label::find(file), Err(OpenError::Blank));
+        let key = if is_blank(&mut file) { self.await_key_for_new_store()? } else { host.key.get() };
+        let may_be_twin = file.fixed_bytes().is_some() && !shows_its_twins(&path) && is_blank(&mut file);
         let _turn = may_be_twin.then(|| FORMATTING.lock().expect("a panic ends the process"));
         let settings =
             Settings::new(host.identity(config.number.get()), StoreId(rand::random()), keys, size_bytes);
-        let needs_key = host.key.encrypts_new_stores(self.drives.handle.get())
-            || Label::find(&mut file).is_ok_and(|it| it.is_encrypted());
-        let encryption =
-            host.key.get().filter(|_| needs_key).map(|key| Encryption { key, salt: Salt(rand::random()) });
+        let encryption = key.map(|key| Encryption { key, salt: Salt(rand::random()) });
         let (driver, store) = Driver::recover::<Store>(file, Settings { encryption, ..settings }, None)?;
         self.drive.state().is_encrypted = store.is_encrypted();
         Ok(Parts {
@@ -168,6 +167,19 @@ impl Supervisor {
             event_loop: EventLoop::new(host.clock)?,
             note: host.notes.open(config.number.get())?,
         })
+    }
+
+    /// `None` if the store is to be plain.
+    fn await_key_for_new_store(&self) -> Result<Option<NodeKey>, DaemonError> {
+        loop {
+            if let Some(answer) = self.drives.key_for_new_store() {
+                return answer;
+            }
+            self.drive.set_phase(Phase::Unformatted, String::new());
+            if self.drive.wait_until(FORMAT_POLL_INTERVAL, |state| state.is_retired) {
+                return Err(DaemonError::Device(io::ErrorKind::Interrupted.into()));
+            }
+        }
     }
 
     /// Reads a device without locking it, so that the node keeps nobody from a device that is not its own. Nor does it
