@@ -133,6 +133,8 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [A given-up write landed after a reader's read, or after a snapshot and a reconnection](given-up-write-lands-after-an-outside-read.md)
+- [Silence was taken for a client's end](silence-was-taken-for-a-client-s-end.md)
 - [A mirror misjudged a group of which one site had no disk](mirror-misjudges-a-group-without-disks.md)
 - [After an export of a demoted disk, its site did not follow](export-stops-a-demoted-site.md)
 - [`mirror rejoin` named an older snapshot as the one with the disk's data](rejoin-names-an-older-snapshot.md)

@@ -4,11 +4,12 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
 
-use paddock_admin_types::{IssuedAttachment, Location};
+use paddock_admin_types::{DiskAttachment, IssuedAttachment, Location};
 use paddock_dev::Options;
 use paddock_nvme_client::{Command, Controller, Error, Queue};
 use rustix::thread::{Uid, set_thread_uid};
 
+use crate::ownership::assert_awaits_replaced_guest;
 use crate::rig::{self, Rig, until};
 
 const MIB: u64 = 1 << 20;
@@ -193,6 +194,25 @@ fn a_write_of_a_controller_that_was_given_up_never_lands_on_newer_data() {
     assert!(matches!(hasty.call(&late), Err(Error::Terminated(2))));
 
     assert!(fetch(&mut new.io, &Command::read(0, 8192)) == [[2; 4096], [0; 4096]].concat());
+}
+
+#[test]
+fn a_host_that_resets_its_controller_may_still_run_its_guest_until_it_shuts_one_down() {
+    let (rig, first) = attached();
+    let attachment = || rig.json::<Vec<DiskAttachment>>("attachment list vm").remove(0);
+    connect(&first).shut_down().unwrap();
+    until("the token is idle", || attachment().idle);
+    drop(connect(&first));
+    until("the gateway has seen the reset", || !attachment().connected);
+    rig.withdraw(&first);
+    let reconnected = connect(&first);
+    let _successor = connect(&rig.issue("vm --host g1 --label next"));
+    let migration = "attachment create vm --host n1 --standby --from g1";
+
+    assert_awaits_replaced_guest(&rig.attempt(migration));
+
+    reconnected.shut_down().unwrap();
+    rig.run(migration);
 }
 
 #[test]

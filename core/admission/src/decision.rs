@@ -91,7 +91,8 @@ impl Admissions {
                 }
                 Decision::Admit(admission, since) => {
                     answers.opened.push((id, Ok(admission)));
-                    self.client(cx, key).absence = None;
+                    let client = self.client(cx, key);
+                    (client.absence, client.has_said_goodbye) = (None, false);
                     self.connections[index].admitted_base = admission.base;
                     self.connections[index].state = ConnectionState::Open(since);
                 }

@@ -8,6 +8,7 @@
 
 mod arrival;
 mod decision;
+mod evidence;
 mod replacement;
 mod report;
 mod succession;
@@ -84,6 +85,8 @@ enum ConnectionState {
 #[derive(Clone, Debug, Default)]
 struct Client {
     has_lost: bool,
+    /// It has closed its newest connection in good order.
+    has_said_goodbye: bool,
     /// The dirty bitmaps of the connections that it has lost, each of which may yet come back for its own.
     lost_bases: BTreeSet<BitmapBase>,
     has_written: bool,
@@ -195,6 +198,12 @@ impl Admissions {
         if !is_closed || serial <= client.newest_lost {
             client.lost_bases.extend(admitted_base);
         }
+        if matches!(state, ConnectionState::Open(_) | ConnectionState::Fenced) {
+            if ending != Ending::Closed {
+                client.newest_lost = client.newest_lost.max(serial);
+            }
+            client.has_said_goodbye = ending == Ending::Closed && serial > client.newest_lost;
+        }
         match (state, ending) {
             (ConnectionState::Open(_), Ending::Closed) if client.newest_lost < serial => {
                 client.absence = None
@@ -206,8 +215,15 @@ impl Admissions {
                 let needs_hold = ending == Ending::Broken && key.is_name();
                 let step = if needs_hold { Step::Break } else { Step::Await };
                 (client.has_lost, client.absence) = (true, Some(step));
-                client.newest_lost = client.newest_lost.max(serial);
             }
+        }
+    }
+
+    /// The key's client has said goodbye after its last connection had ended.
+    pub fn note_goodbye(&mut self, cx: &Context, key: Key) {
+        if !self.connections_of(key).any(|it| it.is_open() || it.is_opening()) {
+            let client = self.client(cx, key);
+            (client.has_said_goodbye, client.absence) = (true, None);
         }
     }
 

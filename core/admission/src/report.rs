@@ -6,6 +6,7 @@ use paddock_membership::{
 };
 use paddock_types::Time;
 
+use super::evidence::Evidence;
 use super::{Admissions, Connection, ConnectionState};
 
 impl Admissions {
@@ -107,22 +108,23 @@ impl Admissions {
         let client = self.clients.get(&key)?;
         let is_mine = record.session == Some(cx.me.session);
         let is_alive = |it: &Connection| !matches!(it.state, ConnectionState::Closing);
-        let step = match client.fate {
-            _ if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) => return None,
-            Fate::Ended => Step::End,
-            Fate::OfAnotherBoot => Step::Lapse,
-            Fate::Unknown if client.replacements.is_waiting() => return None,
-            // The host's next gateway process may have it connected already.
-            Fate::Unknown if !key.may_reconnect() && (is_mine || record.hold != Hold::Unneeded) => Step::End,
-            Fate::Unknown if !is_mine || self.connections_of(key).any(is_alive) => return None,
-            Fate::Unknown => match client.absence {
+        if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) {
+            return None;
+        }
+        // The host's next gateway process may have a job connected already.
+        let is_left = !client.replacements.is_waiting() && (is_mine || record.hold != Hold::Unneeded);
+        let step = match Evidence::of_process(client).or(Evidence::of_kind(key).filter(|_| is_left)) {
+            Some(evidence) => evidence.step(),
+            None if client.fate == Fate::OfAnotherBoot => Step::Lapse,
+            None if client.replacements.is_waiting() => return None,
+            None if !is_mine || self.connections_of(key).any(is_alive) => return None,
+            None => match client.absence {
                 // A gateway that is stopping need not report that, because its goodbye starts the hold.
                 Some(_) if cx.is_stopping => return None,
                 Some(absence) => absence,
                 None if self.defers_lapse(record) && key.is_name() => Step::Break,
                 None if self.defers_lapse(record) => Step::Await,
-                None if client.has_lost => Step::Lapse,
-                None => Step::End,
+                None => Evidence::of_every_goodbye(client).map_or(Step::Lapse, Evidence::step),
             },
         };
         (state.after(step, key) != state || (step == Step::End && key.process().is_some())).then_some(step)
@@ -144,23 +146,16 @@ impl Admissions {
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let writer = self.status(cx).and_then(|it| it.disk.ownership.writer()).map(|it| it.key);
         let may_move_back = move |key| cx.view.has(ONE_WRITER) && writer.is_some_and(|it| it.is_alike(key));
-        let has_ended = move |key: Key| {
-            // A token that has ended stays out without its revocation, which only says that it has a client.
-            if key.is_token() && key.process().is_none() && !may_move_back(key) {
-                return self.connections_of(key).all(Connection::is_opening);
-            }
+        let evidence = move |key: Key| {
+            let client = self.clients.get(&key)?;
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
-            self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
+            // A token that has ended stays out without its revocation, which only says that its guest may run.
+            let is_refused_anyway = key.is_token() && key.process().is_none() && !may_move_back(key);
+            let goodbye = Evidence::of_last_goodbye(client).filter(|_| is_refused_anyway);
+            Evidence::of_process(client)
+                .or(Evidence::of_every_goodbye(client).or(goodbye).filter(|_| !is_fenced))
         };
-        let ended = self.revocations(cx).filter(move |it| it.awaits_end() && has_ended(it.key));
-        ended.map(|it| {
-            OwnerEvent::RevokedEnded {
-                export: self.name.clone(),
-                host: it.host,
-                key: it.key,
-                since: it.since,
-            }
-            .into()
-        })
+        let awaited = self.revocations(cx).filter(|it| it.awaits_end());
+        awaited.filter_map(move |it| Some(evidence(it.key)?.event(&self.name, it)))
     }
 }

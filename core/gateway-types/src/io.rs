@@ -13,15 +13,15 @@ const MAX_STATUS_BYTES: u32 = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
-/// Why a connection is over.
+/// What was seen of a connection's end. Only `paddock-admission` concludes from that whether its client is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// The client closed it.
+    /// The client has said its protocol's goodbye, or its process has ended.
     Closed,
     /// The gateway hung up. The client may reconnect, so its host keeps the disk for it.
     Lost,
-    /// The network or a relay ended the connection, or a client that may reconnect all the same. The host keeps the
-    /// disk for a name until its hold ends, and for a process until that ends.
+    /// The other side has ended it without a goodbye. The host keeps the disk for a name until its hold ends, and for a
+    /// process until that ends.
     Broken,
 }
 

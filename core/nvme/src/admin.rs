@@ -185,7 +185,8 @@ impl AdminQueue {
         self.configuration & 1 != 0
     }
 
-    fn is_shut_down(&self) -> bool {
+    /// Whether the host has said that it is done with the controller, which it does not at a reset.
+    pub fn is_shut_down(&self) -> bool {
         self.configuration >> 14 & 0b11 != 0
     }
 

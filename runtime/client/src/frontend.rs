@@ -125,10 +125,9 @@ pub trait Frontend: Send {
         Ok(None)
     }
 
-    /// Who ends the connection. The worker drops it right after this call.
-    fn ending(&mut self) -> Ending {
-        if self.has_hung_up() { Ending::Closed } else { Ending::Lost }
-    }
+    /// What this front end has seen of the connection's end. The worker drops it right after this call, and looks at the
+    /// client's process itself.
+    fn ending(&mut self) -> Ending;
 
     /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. Such clients
     /// are disconnected if the worker runs out of memory, or if they hold all of their disk's while another waits.

@@ -108,7 +108,7 @@ pub(crate) fn is_tool(process: Process) -> bool {
 }
 
 /// Whether the process has ended, or has begun to. Linux closes its sockets before it shows its end.
-pub fn is_ending(process: Process) -> bool {
+pub(crate) fn is_ending(process: Process) -> bool {
     const FLAGS: usize = 6;
     let flags = stat_field::<i64>(process.pid, FLAGS).ok().flatten();
     flags.is_some_and(|it| it & i64::from(libc::PF_EXITING) != 0) || matches!(open(process), Ok(None))

@@ -208,6 +208,21 @@ impl WorkerPool {
         self.post(job.worker_name().to_owned(), |_| Command::Job(job));
     }
 
+    /// Says that a token's client has said goodbye, on a connection that no worker has. The token may have been removed.
+    pub fn note_goodbye(&self, token: paddock_membership::Token) {
+        let (view, key) = (self.view(), Key::issued(token));
+        let export = match view.owners().token(token) {
+            Some(issued) => view.export_name(issued.disk, issued.snapshot),
+            None => {
+                let mut watched = view.watched_keys(self.environment().attachment()).into_iter();
+                watched.find(|it| it.key == key).map(|it| it.export)
+            }
+        };
+        if let Some(export) = export {
+            self.post(export, |export| Command::Goodbye(export, key));
+        }
+    }
+
     pub(crate) fn review_fates(&self, name: String) {
         self.post(name, Command::ReviewFates);
     }

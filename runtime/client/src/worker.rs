@@ -62,6 +62,7 @@ pub(crate) enum Command {
     Job(BackgroundJob),
     /// One of this export's clients may have ended, with no connection whose close would say so.
     ReviewFates(String),
+    Goodbye(String, Key),
     /// From the links of another thread.
     Hear(Vec<Arrival>),
     Stop,
@@ -202,6 +203,7 @@ impl Worker {
                 }
                 Command::Job(job) => job.start(now, &mut self.core),
                 Command::ReviewFates(name) => self.clients.review_fates(now, &mut self.core, &name),
+                Command::Goodbye(name, key) => self.clients.note_goodbye(now, &mut self.core, &name, key),
                 Command::Hear(arrivals) => {
                     for arrival in arrivals {
                         self.hear(now, arrival);

@@ -71,6 +71,7 @@ pub struct Nbd {
     pub since: Option<Generation>,
     pub must_disconnect: bool,
     pub is_relayed: bool,
+    /// Only release 0.4.0 sets or reads it.
     pub token_s_client: Option<Process>,
 }
 

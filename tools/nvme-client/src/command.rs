@@ -37,6 +37,11 @@ impl<'a> Command<'a> {
         Self::new(0x7f).with(1, 0).with(11, 0x14).with(12, 0x46_0000 | u32::from(is_on))
     }
 
+    /// Tells the controller that the host is done with it.
+    pub fn shut_down() -> Self {
+        Self::enable(true).with(12, 0x46_4001)
+    }
+
     pub fn identify(page: u32) -> Self {
         Self::new(6).with(10, page).expecting(4096)
     }

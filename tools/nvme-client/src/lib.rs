@@ -48,6 +48,13 @@ impl Controller {
         io.call(&Command::connect(nqn, Some(id)))?;
         Ok(Self { admin, io })
     }
+
+    /// Removes the controller in Linux's order. Merely dropping it is a reset.
+    pub fn shut_down(self) -> Result<(), Error> {
+        let Self { mut admin, io } = self;
+        drop(io);
+        admin.call(&Command::shut_down()).map(drop)
+    }
 }
 
 impl Queue {

@@ -23,6 +23,7 @@ use rustix::process::Pid;
 use self::hypervisor::Hypervisor;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::raw::await_hang_up;
+use crate::nbd::script::Script;
 use crate::nbd::threads::stream_on_second_thread;
 use crate::nbd::{reconfigure_gateway, small_cluster};
 use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
@@ -175,6 +176,22 @@ fn a_hypervisor_that_shuts_its_socket_and_lives_on_keeps_its_disk() {
 
     let elsewhere = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT);
     assert!(elsewhere.is_err(), "another host has got the disk");
+    hypervisor.reconnect(&socket).unwrap();
+}
+
+#[test]
+fn a_paused_hypervisor_that_shuts_its_socket_keeps_its_token_to_itself() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let issued = rig.issue("vm --host g1");
+    let socket = rig.token_socket("g1", &issued.export);
+    let mut hypervisor = Hypervisor::connect(&socket);
+    hypervisor.stop_queues();
+
+    shut_socket(&mut hypervisor);
+
+    assert!(!Script::start("qemu-kvm", &[]).opens(&rig, "g1", &issued.export), "a second VM has the token");
     hypervisor.reconnect(&socket).unwrap();
 }
 

@@ -5,6 +5,7 @@ use paddock_state_base::Outcome;
 use paddock_types::DiskId;
 
 use super::Change;
+use crate::owners::ENDS_ON_EVIDENCE;
 use crate::{ONE_WRITER, Revocation};
 
 impl Change<'_> {
@@ -35,9 +36,10 @@ impl Change<'_> {
         let writer = self.state.disk_named(name).and_then(|disk| disk.ownership.writer());
         let in_use = writer.map(|it| it.key.used_by(None));
         let has_moved = in_use == Some(key.used_by(None));
-        // A later gateway process can say only that a token has no connection. Its guest may merely be idle.
-        let may_run =
-            key.process().is_none() && self.state.gateway(host).map(|it| it.session) != ended.session;
+        // In format 4, a later gateway process may have seen only that a token has no connection.
+        let may_run = !self.state.has(ENDS_ON_EVIDENCE)
+            && key.process().is_none()
+            && self.state.gateway(host).map(|it| it.session) != ended.session;
         let remainder = match key {
             _ if key.is_name() && !has_moved => Some(KeyState::Closed),
             _ if key.is_token() && may_run => Some(KeyState::Stopped),

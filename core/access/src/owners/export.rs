@@ -7,6 +7,7 @@ use paddock_state_base::{Feature, Format, SnapshotId, Token, Unfinished};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position};
 
+use super::ENDS_ON_EVIDENCE;
 use crate::{AccessControl, ONE_WRITER, Revocation};
 
 /// An import needs no trust for the private disk that it makes, which may be in no project that could give any.
@@ -114,6 +115,10 @@ impl<'a> ExportStatus<'a> {
         if matches!(key, Key::Token(_, Some(_))) && record.is_none_or(|it| it.key != key) {
             self.check_process(key)?;
         }
+        let is_next_writer = record.is_some_and(|it| it.state == KeyState::Idle && it.role != Role::Reader);
+        if is_next_writer && self.is_full_of_unseen_tokens() {
+            return Err(Obstacle::TooManyKeys);
+        }
         if self.snapshot.is_some() {
             return Ok(Role::Reader);
         }
@@ -161,6 +166,17 @@ impl<'a> ExportStatus<'a> {
             .filter(|it| (!it.is_token() || it.process().is_some()) && it.is_name() == key.is_name())
             .count();
         alike >= if key.is_name() { Self::MAX_NAMES } else { Self::MAX_OTHER_KEYS }
+    }
+
+    /// Each token that is removed before its unseen client's goodbye leaves a record.
+    fn is_full_of_unseen_tokens(&self) -> bool {
+        let is_unseen = |it: &&Revocation| {
+            (it.host, it.state) == (self.host, KeyState::Revoked)
+                && it.key.is_token()
+                && it.key.process().is_none()
+        };
+        self.state.has(ENDS_ON_EVIDENCE)
+            && self.revocations().iter().filter(is_unseen).count() >= Self::MAX_OTHER_KEYS
     }
 
     pub(crate) fn is_open(&self) -> bool {

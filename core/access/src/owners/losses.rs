@@ -80,6 +80,8 @@ impl AccessControl {
     ) -> Option<(&'a str, &'a Revocation)> {
         let writer = disk.ownership.writer().map(|it| it.key);
         let runs_beside_writer = |it: &Revocation| match (it.key.process(), writer.and_then(Key::process)) {
+            // A disk that was unplugged from a VM has been plugged into it again.
+            (Some(loser), Some(writer)) if loser == writer && it.key.is_token() => false,
             // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
             (Some(loser), Some(writer)) if loser != loser.shortened() => {
                 loser.boot == writer.boot && it.state != KeyState::Closed
@@ -87,7 +89,8 @@ impl AccessControl {
             _ => it.state == KeyState::Revoked,
         };
         // The writer's token or name will work at the destination. An unseen client that has lost the disk there with
-        // it passes for the guest, once no fenced connection holds it.
+        // it passes for the guest. Admission refuses that key there in any case. This only spares the operator a
+        // migration that must fail, since another gateway process has no fenced connection that could still say goodbye.
         let may_pass_for_guest = |it: &Revocation| {
             writer.is_some_and(|key| key.used_by(None) == it.key)
                 && it.key.process().is_none()

@@ -29,8 +29,8 @@ pub(super) struct Client {
     pub(super) admitted_in: Generation,
     /// The connection may have been given up before a snapshot or a destination's read, and so may write no more.
     pub(super) is_overtaken: bool,
-    /// A migration's destination has had this gateway drain its writes since the connection was admitted.
-    pub(super) was_drained: bool,
+    /// The disk has had an [outside read](super::reconnection) since the connection was admitted.
+    pub(super) was_read_outside: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
     /// What it was to the host's previous process, if it comes from that.
@@ -78,7 +78,7 @@ impl Gateway {
                 has_left: false,
                 admitted_in: Generation::default(),
                 is_overtaken: false,
-                was_drained: false,
+                was_read_outside: false,
                 guard: None,
                 inherited: None,
             },
@@ -152,6 +152,13 @@ impl Gateway {
             admissions.disconnect(client, ending);
             self.review_admissions(&export);
         }
+    }
+
+    /// Says that a client has said goodbye after its connection's end, as an NVMe host does.
+    pub fn note_goodbye(&mut self, now: Time, export: &str, key: Key) {
+        self.cx.now = now;
+        admissions_of(&mut self.admissions, &mut self.cx, export).note_goodbye(&self.cx, key);
+        self.review_admissions(export);
     }
 
     /// Asks what has become of the export's clients that have no connection. Call this when a client has come or gone,

@@ -14,8 +14,10 @@
 //! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change. A block
 //! status counts as a read, because a client that is told of a hole does not read it.
 //!
-//! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
-//! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
+//! A snapshot, a migration's other side and a reader's token make *outside reads*, which are no part of that
+//! connection's client. Holding their bytes against it would hang up on sound writers. So they have a rule of their
+//! own: **after an outside read, an earlier connection writes nothing once it may have been given up.** Each write asks
+//! that anew, since the gateway may learn only later that the client has closed or reconnected.
 
 use std::collections::BTreeSet;
 
@@ -99,10 +101,13 @@ impl Gateway {
     /// Whether the request may start. If so, it is held against the disk's other connections.
     pub(super) fn passes_guard(&mut self, client: ClientId, io: &Io) -> bool {
         let is_leftover = io.writes() && self.has_made_way(client);
+        if !io.writes() {
+            self.note_read(client);
+        }
         let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
             return true;
         };
-        record.is_overtaken |= record.was_drained && record.may_be_given_up(Seal::Ordinary);
+        record.is_overtaken |= record.was_read_outside && record.may_be_given_up(Seal::Ordinary);
         // Jobs have no guard. One that has gone with writes unread was killed, and another may have taken its bytes on.
         record.is_overtaken |=
             record.has_left && matches!(record.key, Key::Process(_, Program::Jobs) | Key::Shared);
@@ -126,6 +131,21 @@ impl Gateway {
         true
     }
 
+    /// A read is an outside read for each writer that the reader's guard does not cover.
+    fn note_read(&mut self, id: ClientId) {
+        let is_outside = |it: &&Client| !it.may_write || it.held.is_some();
+        let Some(reader) = self.clients.get(&id).filter(is_outside) else { return };
+        let Some((_, None)) = reader.target else { return };
+        let connections = self.admissions[&reader.export].open_connections();
+        let is_standby = reader.held.is_some();
+        for other in connections {
+            if let Some(other) = self.clients.get_mut(&other).filter(|it| !(is_standby && it.held.is_some()))
+            {
+                other.note_outside_read();
+            }
+        }
+    }
+
     /// Whether the connection has ended, and a newer one has yet to write. What it has left unread is then dropped, as
     /// it would have been had its end arrived first. Otherwise those writes would cost its successor the connection.
     fn has_made_way(&self, client: ClientId) -> bool {
@@ -142,6 +162,7 @@ impl Gateway {
     /// gateway lost it, and was checked before the snapshot, so the disk and the snapshot agree on whether it happened.
     pub(super) fn abandon_overtaken_writes(&mut self, disk: &Disk, seal: Seal) {
         let sealed = self.cx.view.oldest_writable_generation(disk);
+        self.note_outside_read(&disk.name, |client| client.admitted_in < sealed);
         self.abandon_writes(&disk.name, |client| client.admitted_in < sealed && client.may_be_given_up(seal));
     }
 
@@ -158,11 +179,11 @@ impl Gateway {
         self.abandon_writes(&disk.name, |client| client.has_left);
     }
 
-    /// A drain waits only for the writes that have been submitted. Others may still be in a socket or in the network,
-    /// and are refused if their connection turns out to have been given up.
-    pub(super) fn note_drain(&mut self, disk: &Disk) {
-        for client in self.clients.values_mut().filter(|it| it.export == disk.name && it.may_write) {
-            client.was_drained = true;
+    /// A seal or a drain waits only for the writes that have been submitted. Others may still be in a socket or in the
+    /// network.
+    pub(super) fn note_outside_read(&mut self, export: &str, is_earlier: impl Fn(&Client) -> bool) {
+        for client in self.clients.values_mut().filter(|it| it.export == export && is_earlier(it)) {
+            client.note_outside_read();
         }
     }
 
@@ -195,6 +216,10 @@ impl Gateway {
 }
 
 impl Client {
+    pub(super) fn note_outside_read(&mut self) {
+        self.was_read_outside |= self.may_write;
+    }
+
     /// A remote client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
     /// if this gateway was gone for long enough to miss a snapshot. Either alone is too little against any other
     /// client, whose close would have arrived.

@@ -30,7 +30,7 @@ pub struct Standing {
     sealed: Generation,
     has_written: bool,
     is_overtaken: bool,
-    was_drained: bool,
+    was_read_outside: bool,
     has_had_newer: bool,
     forbidden: Vec<Range<u64>>,
 }
@@ -92,7 +92,7 @@ impl Gateway {
             sealed: self.cx.view.oldest_writable_generation(self.cx.view.disk(client.target?.0)?),
             has_written: client.has_written,
             is_overtaken: client.is_overtaken,
-            was_drained: client.was_drained,
+            was_read_outside: client.was_read_outside,
             has_had_newer: client.guard.as_ref().is_some_and(|it| it.has_had_newer),
             forbidden: client.guard.iter().flat_map(|it| it.forbidden.iter()).collect(),
         })
@@ -214,9 +214,9 @@ impl Gateway {
         self.review_admissions(export);
     }
 
-    /// Whether the other side of a migration may have read the disk since the client last wrote.
-    pub fn was_drained(&self, id: ClientId) -> bool {
-        self.clients.get(&id).is_some_and(|it| it.was_drained)
+    /// Whether a snapshot or another client may have read the disk since the connection was admitted.
+    pub fn was_read_outside(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_some_and(|it| it.was_read_outside)
     }
 
     /// Gives a connection that has just been admitted its standing, if it is inherited. Returns false, and ends its
@@ -245,7 +245,9 @@ impl Gateway {
         let has_missed_seal = self.cx.view.oldest_writable_generation(disk) > standing.sealed;
         client.is_overtaken =
             standing.is_overtaken || (has_missed_seal && client.may_be_given_up(Seal::Missed));
-        client.was_drained = standing.was_drained || disk.ownership.writer().is_some_and(|it| it.was_shared);
+        client.was_read_outside = standing.was_read_outside
+            || has_missed_seal
+            || disk.ownership.writer().is_some_and(|it| it.was_shared);
         true
     }
 }

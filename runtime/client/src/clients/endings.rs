@@ -7,7 +7,7 @@ use paddock_gateway::{Fate, Gateway};
 
 use super::{Client, Clients, Stage, key_of};
 use crate::budget::DiskBudget;
-use crate::{Disconnect, Ending, Time, keys};
+use crate::{Disconnect, Ending, Key, Time, keys};
 
 /// Applies only while the worker is out of memory, or stalled clients keep all of a disk's from another. Otherwise
 /// a client may stall for as long as it likes, since a paused VM looks just the same.
@@ -71,7 +71,8 @@ impl Clients {
         let gives_up = matches!(&client.stage, Stage::Open(frontend) if frontend.gives_up_at_end());
         let ending = match &mut client.stage {
             Stage::Open(frontend) => match frontend.ending() {
-                Ending::Lost | Ending::Broken if has_ended => Ending::Closed,
+                Ending::Lost if has_ended => Ending::Closed,
+                Ending::Broken if client.shown.process().is_some_and(keys::is_ending) => Ending::Closed,
                 ending => ending,
             },
             Stage::Opening(_) => Ending::Lost,
@@ -86,6 +87,19 @@ impl Clients {
             self.context(now, core, key).1.give_up(|_| true);
         }
         self.remove_if_finished(now, core, key);
+    }
+
+    /// The key's client has said goodbye on another connection than the one with its requests, which it has ended first.
+    pub(crate) fn note_goodbye(&mut self, now: Time, core: &mut Gateway, name: &str, shown: Key) {
+        self.disconnect_dead_clients(now, core, name);
+        for &key in self.disks.clients_of(name) {
+            let client = &mut self.clients[key];
+            if client.shown == shown && matches!(client.stage, Stage::Disconnected(_)) {
+                client.stage = Stage::Disconnected(Ending::Closed);
+                core.begin_closing(now, client.usage.id);
+            }
+        }
+        core.note_goodbye(now, name, shown);
     }
 
     /// Closes and forgets a client that is disconnected and has no I/O in flight.

@@ -150,9 +150,9 @@ impl Clients {
         core.note_fates(now, &name, keys::fate_of);
         let key = self.clients.vacant_key();
         let others = self.disks.clients_of(&name);
-        let closed = others
-            .iter()
-            .filter(|&&it| matches!(self.clients[it].stage, Stage::Disconnected(Ending::Closed)));
+        let closed = others.iter().filter(|&&it| {
+            matches!(self.clients[it].stage, Stage::Disconnected(Ending::Closed | Ending::Broken))
+        });
         if others.len() - closed.take(MAX_CLOSED_CLIENTS_PER_DISK).count() >= MAX_CLIENTS_PER_DISK {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
             return;
@@ -262,7 +262,7 @@ impl Clients {
             client.recheck.get_or_insert_with(|| (ReadBarrier::new(environment.clone()), Instant::now()));
         let is_doubtful = !barrier.has_passed(*refused_at) && refused_at.elapsed() < RECHECK_TIMEOUT;
         if is_doubtful {
-            core.close(now, id, Ending::Closed);
+            core.close(now, id, Ending::Lost);
             core.open(now, id, name, client.shown, pending.base(), client.arrival);
         }
         is_doubtful
@@ -278,8 +278,7 @@ impl Clients {
     ) {
         let key = key_of(id);
         let Some(client) = self.clients.get_mut(key).filter(|client| client.usage.id == id) else { return };
-        let Stage::Opening(mut pending) =
-            mem::replace(&mut client.stage, Stage::Disconnected(Ending::Closed))
+        let Stage::Opening(mut pending) = mem::replace(&mut client.stage, Stage::Disconnected(Ending::Lost))
         else {
             panic!("a client was opened twice")
         };
@@ -301,8 +300,8 @@ impl Clients {
                 }
                 Err(reason) => {
                     // If the fault is the gateway's, this may be a guest that has the disk and will try again.
-                    if !matches!(reason, Disconnect::Left) {
-                        client.stage = Stage::Disconnected(Ending::Lost);
+                    if matches!(reason, Disconnect::Left) {
+                        client.stage = Stage::Disconnected(Ending::Closed);
                     }
                     self.disconnect(now, core, key, &reason);
                 }
@@ -324,8 +323,11 @@ impl Clients {
         match self.clients.get_mut(key).map(|client| &mut client.stage) {
             Some(Stage::Open(frontend)) => {
                 frontend.on_event(event);
-                if event.is_read_closed() {
-                    core.note_hang_up(self.clients[key].usage.id);
+                // A process that shuts only its own half of the socket still waits for its answers. Anything else may be
+                // a proxy that passes a close on in that way.
+                let client = &self.clients[key];
+                if event.is_read_closed() && (event.is_write_closed() || client.shown.process().is_none()) {
+                    core.note_hang_up(client.usage.id);
                 }
                 self.schedule_receive(key);
             }

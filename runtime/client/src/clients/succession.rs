@@ -214,7 +214,7 @@ impl Clients {
         let (Some(outcome), Stage::Open(frontend)) = (client.inherited.take(), &mut client.stage) else {
             return false;
         };
-        if client.shown.may_be_remote() && core.was_drained(client.usage.id) {
+        if client.shown.may_be_remote() && core.was_read_outside(client.usage.id) {
             frontend.announce_outside_read(false);
         }
         self.tell_size(now, core, key, export);

@@ -10,7 +10,7 @@ use mio::event::Event;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use paddock_client::{
-    ClientContext, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome, PendingClient,
+    ClientContext, Disconnect, Ending, Export, Frontend, Io, IoError, OpenError, Outcome, PendingClient,
     ReceiveStatus, RequestCost, Time, is_ready,
 };
 use rustix::event::PollFlags;
@@ -146,6 +146,11 @@ impl Frontend for Connection {
 
     fn has_hung_up(&self) -> bool {
         is_ready(&self.wakes, PollFlags::RDHUP)
+    }
+
+    /// Dropping the handle is the caller's goodbye.
+    fn ending(&mut self) -> Ending {
+        if self.has_hung_up() { Ending::Closed } else { Ending::Lost }
     }
 
     /// A result belongs to its caller as soon as it is complete, so no caller can tie up the worker's memory.

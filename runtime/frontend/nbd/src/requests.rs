@@ -3,7 +3,7 @@
 use std::io;
 
 use paddock_client::{
-    Disconnect, Ending, Export, Generation, Io, IoError, Outcome, PendingClient, Process, RequestCost, keys,
+    Disconnect, Ending, Export, Generation, Io, IoError, Outcome, PendingClient, RequestCost,
 };
 use paddock_frontend_stream::{Inherited, Protocol, Step};
 use paddock_nbd::{Answer, Command, Extent, Failure, Tag, Transmission};
@@ -14,20 +14,18 @@ pub(crate) struct Requests {
     pub(crate) transmission: Transmission,
     /// If set, block status shows the changes since this generation instead of what is allocated.
     pub(crate) since: Option<Generation>,
-    /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
-    /// the client behind that then reconnects.
+    /// Only `NBD_CMD_DISC` is a goodbye. The socket's end may be a relay's doing, or a hypervisor's that will reconnect.
+    /// Any other listed program says goodbye by closing its socket.
     pub(crate) must_disconnect: bool,
     /// The peer on the unix socket is not listed, and so may be a proxy.
     pub(crate) is_relayed: bool,
-    /// The client shows a token, and is this very process. Its end therefore closes the disk.
-    pub(crate) token_s_client: Option<Process>,
 }
 
 /// Goes on with a connection of this process's predecessor.
 pub fn inherit(stream: saved::Stream, saved: saved::Nbd) -> io::Result<Box<dyn PendingClient>> {
-    let saved::Nbd { transmission, since, must_disconnect, is_relayed, token_s_client } = saved;
+    let saved::Nbd { transmission, since, must_disconnect, is_relayed, .. } = saved;
     let (transmission, undecoded) = Transmission::restore(transmission);
-    let requests = Requests { transmission, since, must_disconnect, is_relayed, token_s_client };
+    let requests = Requests { transmission, since, must_disconnect, is_relayed };
     Ok(Box::new(Inherited::new(stream, requests, &undecoded)?))
 }
 
@@ -81,21 +79,19 @@ impl Protocol for Requests {
     }
 
     fn save(&self, stream: saved::Stream) -> Option<saved::Transport> {
-        let &Self { since, must_disconnect, is_relayed, token_s_client, .. } = self;
+        let &Self { since, must_disconnect, is_relayed, .. } = self;
         let transmission = self.transmission.save()?;
         Some(saved::Transport::Nbd(
             stream,
-            saved::Nbd { transmission, since, must_disconnect, is_relayed, token_s_client },
+            saved::Nbd { transmission, since, must_disconnect, is_relayed, token_s_client: None },
         ))
     }
 
     fn ending(&self, rest: &[u8]) -> Ending {
-        if self.transmission.ends_with(rest) || self.token_s_client.is_some_and(keys::is_ending) {
+        if self.transmission.ends_with(rest) || !self.must_disconnect {
             Ending::Closed
-        } else if self.must_disconnect {
-            Ending::Broken
         } else {
-            Ending::Closed
+            Ending::Broken
         }
     }
 }

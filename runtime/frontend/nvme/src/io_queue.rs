@@ -160,9 +160,9 @@ impl Protocol for Open {
         self.set_export(export);
     }
 
-    /// A reset looks the same, but a token keeps its disk either way.
+    /// A reset looks the same. A host says goodbye on its admin queue.
     fn ending(&self, _: &[u8]) -> Ending {
-        Ending::Closed
+        Ending::Broken
     }
 }
 

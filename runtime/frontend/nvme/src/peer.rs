@@ -31,11 +31,18 @@ pub(crate) struct Controller {
     pub(crate) queue: AdminQueue,
     /// The command that made it.
     pub(crate) connect: Connect,
-    /// Set once it has had its I/O queue.
+    /// Set from its I/O queue's Connect until a reset or a shutdown.
     pub(crate) association: Option<Arc<Association>>,
+    pub(crate) has_had_io_queue: bool,
 }
 
 impl Peer {
+    /// The controller, if its host has shut it down after using it. A host may also make one only to ask about a token.
+    pub(crate) fn shut_down_controller(&self) -> Option<&Controller> {
+        let Role::Admin(controller) = &self.role else { return None };
+        (controller.has_had_io_queue && controller.queue.is_shut_down()).then_some(controller)
+    }
+
     /// Reads once and answers, unless earlier answers are unsent. Returns whether another step can be taken at once.
     pub(crate) fn step(&mut self) -> Result<bool, Disconnect> {
         let mut received = Ok(());

@@ -106,6 +106,8 @@ pub enum Violation {
     Ownership { disk: String, host: String, cause: OwnershipError },
     #[error("{disk} was released while a client on {host} still had it open, or could reconnect")]
     ReleasedUnderClient { disk: String, host: String },
+    #[error("write {tag} was given up before a snapshot or another client's read, and has landed after that")]
+    GivenUpWriteLanded { tag: u64 },
     #[error("{disk} moved to {host}, where nobody had written")]
     MovedWithoutWrite { disk: String, host: String },
     #[error("{what} is gone, although no command or expiry names it")]

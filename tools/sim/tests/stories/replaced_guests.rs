@@ -2,9 +2,10 @@
 
 use paddock_gateway::{IoError, OpenError};
 use paddock_membership::{Command, CopyId, Format, Key, Process, Program, Role};
-use paddock_sim::story::{Ending, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::ownership::{monday_in_a_program, order};
+use crate::succession::succeed;
 use crate::{MOMENT, minutes, monday};
 
 #[test]
@@ -108,4 +109,64 @@ fn a_write_that_a_dead_job_has_left_does_not_land_on_that_of_another_job_of_its_
     _ = cluster.stalls(late);
 
     assert_eq!(cluster.read(other, block), "wednesday", "the dead job's write has landed");
+}
+
+/// An unseen client has written with a token, which is then removed. A new guest has the disk on the same host.
+fn replace_unseen_guest(
+    sim: Sim,
+    before: impl Fn(&mut Cluster, Guest) -> Guest,
+) -> (Cluster, [Guest; 2], Block) {
+    let mut cluster = sim.start();
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let token = cluster.issue(gateway, block, Role::Writer);
+    let old = cluster.open_with(token, gateway, "web-1").unwrap();
+    cluster.write(old, block, "monday");
+    let old = before(&mut cluster, old);
+    order(&mut cluster, Command::RemoveToken(token));
+    let token = cluster.issue(gateway, block, Role::Writer);
+    let new = cluster.open_with(token, gateway, "web-1").unwrap();
+    (cluster, [old, new], block)
+}
+
+fn may_migrate(cluster: &mut Cluster, guest: Guest, block: Block) -> bool {
+    cluster.run_for(MOMENT);
+    let [from, to] = [guest.gateway, cluster.gateway(2)].map(|it| cluster.gateway_id(it));
+    cluster.state().replaced_guest(cluster.disk(block), Some(from), to).is_none()
+}
+
+fn restart_and_reconnect(cluster: &mut Cluster, guest: Guest, ending: Ending) -> Guest {
+    cluster.stop(guest.gateway, ending);
+    cluster.launch(guest.gateway);
+    cluster.reconnect(guest, "web-1").unwrap()
+}
+
+#[test]
+fn a_replaced_guest_that_is_unseen_holds_up_a_migration_however_it_has_lost_its_connection() {
+    let losses: [fn(&mut Cluster, [Guest; 2], Block); 4] = [
+        |cluster, [old, _], _| cluster.break_connection(old),
+        |cluster, [_, new], _| _ = restart_and_reconnect(cluster, new, Ending::Kill),
+        |cluster, [_, new], _| _ = restart_and_reconnect(cluster, new, Ending::Goodbye),
+        |cluster, [_, new], block| _ = succeed(cluster, block, [new]),
+    ];
+    for (case, lose) in losses.into_iter().enumerate() {
+        let (mut cluster, guests @ [_, new], block) = replace_unseen_guest(Sim::new(), |_, old| old);
+
+        lose(&mut cluster, guests, block);
+
+        assert!(!may_migrate(&mut cluster, new, block), "in case {case}");
+        let host = cluster.gateway_id(new.gateway);
+        order(&mut cluster, Command::readmit(host, None, false));
+        assert!(may_migrate(&mut cluster, new, block), "after the operator's word in case {case}");
+    }
+}
+
+#[test]
+fn a_replaced_guest_that_has_said_goodbye_holds_up_no_migration_although_it_had_once_reconnected() {
+    let (mut cluster, [old, new], block) =
+        replace_unseen_guest(Sim::new(), |cluster, old| restart_and_reconnect(cluster, old, Ending::Kill));
+    assert!(!may_migrate(&mut cluster, new, block));
+
+    cluster.disconnect(old);
+
+    assert!(may_migrate(&mut cluster, new, block));
 }

@@ -206,7 +206,14 @@ impl Server {
 
     /// Puts the peer back, unless it has failed or has gone to a worker.
     fn step(&mut self, id: u16, mut peer: Peer) -> Result<(), Disconnect> {
-        if peer.step()? {
+        let had_shut_down = peer.shut_down_controller().is_some();
+        let stepped = peer.step();
+        if let Some(controller) = peer.shut_down_controller().filter(|_| !had_shut_down)
+            && let Ok(token) = Subsystem::token_in(&controller.connect.subsystem)
+        {
+            self.pool.note_goodbye(token);
+        }
+        if stepped? {
             self.runnable.insert(id);
         }
         peer.socket.update_interest(self.poll.registry())?;
@@ -218,7 +225,7 @@ impl Server {
         peer.role = match found.and_then(|subsystem| Ok((subsystem, self.associate(&connect)?))) {
             Ok((Subsystem { token, export }, None)) => {
                 let queue = handshake.open_admin_queue(&connect, id, token.to_string(), export.unzip().1);
-                Role::Admin(Controller { queue, connect, association: None })
+                Role::Admin(Controller { queue, connect, association: None, has_had_io_queue: false })
             }
             Ok((Subsystem { export: None, .. }, Some(_))) => {
                 Role::Denied(handshake.open_io_queue(&connect, None))
@@ -278,6 +285,7 @@ impl Server {
         let Some(id) = connect.controller else { return Ok(None) };
         match self.peers.get_mut(&id) {
             Some(Peer { role: Role::Admin(controller), .. }) if controller.awaits(connect) => {
+                controller.has_had_io_queue = true;
                 let association = Arc::new(Association { controller: id, server: self.mailbox.clone() });
                 Ok(Some(Arc::downgrade(controller.association.insert(association))))
             }

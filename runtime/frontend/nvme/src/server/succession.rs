@@ -39,6 +39,7 @@ impl Server {
             queue: AdminQueue::restore(saved.queue).map_err(Disconnect::protocol)?,
             connect: saved.connect,
             association: saved.has_io_queue.then(|| Arc::new(association)),
+            has_had_io_queue: saved.has_io_queue,
         };
         self.peers.insert(id, Peer { socket, role: Role::Admin(controller), lookup: None });
         self.runnable.insert(id);

@@ -233,7 +233,7 @@ impl Vms {
     /// reconnected.
     fn abandon_connection(&mut self, world: &mut World, id: u64) {
         let Client { host, connection, .. } = self.clients[&id];
-        if let Some((connection, writes)) = connection.id().zip(self.client(id).undelivered.take()) {
+        if let Some((connection, mut writes)) = connection.id().zip(self.client(id).undelivered.take()) {
             trace!(
                 world,
                 Events,
@@ -241,13 +241,25 @@ impl Vms {
                 writes.len()
             );
             // The gateway sees the end of every other one ahead of those writes.
-            if connection.0.is_multiple_of(2) {
+            let is_end_seen = connection.0.is_multiple_of(2);
+            self.note_given_up(world, id, connection, is_end_seen);
+            if is_end_seen {
                 world.hang_up_on_gateway(connection);
             } else {
                 world.abandon_connection(connection);
             }
             self.note_unseen_end(id);
             let arrival = world.now() + self.rng.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
+            let is_looked_at = !writes.is_empty() && self.phase == Phase::Faults && self.rng.one_in(2);
+            if is_looked_at {
+                self.actions.at(world.now(), Action::Look(self.clients[&id].disk, host));
+                // The client repeats its other writes, which would hide their late arrival.
+                let (tag, offset) = (self.draw_tag(), BLOCKS * BLOCK_BYTES as u64);
+                let data = Sectors::whole_blocks().encode(BLOCKS..BLOCKS + 1, tag).into();
+                world.note_write(tag);
+                writes.insert(0, (tag, Io::Write { offset, data }));
+            }
+            let arrival = if is_looked_at { arrival + world.lease() } else { arrival };
             self.actions.at(arrival, Action::LateWrites(host, connection, writes));
             self.disconnect(world, id);
         }
@@ -473,6 +485,9 @@ impl Vms {
         sent_as: u64,
         result: &Result<Outcome, IoError>,
     ) -> Result<(), Violation> {
+        if result.is_ok() && self.given_up.forbids(sent_as) {
+            return Err(Violation::GivenUpWriteLanded { tag: sent_as });
+        }
         let found = self.clients.iter_mut().find_map(|(&id, client)| {
             let is_answered =
                 |_: &u64, request: &mut Request| request.sent.is_some_and(|(tag, _)| tag == sent_as);
@@ -482,7 +497,10 @@ impl Vms {
         else {
             return Ok(());
         };
-        let Client { disk, role, .. } = self.clients[&id];
+        let Client { disk, host, role, .. } = self.clients[&id];
+        if result.is_ok() && !writes {
+            self.given_up.note_read(id, disk, host, sent_as);
+        }
         let value = result.as_ref().map(|outcome| value_of(block, outcome));
         trace!(world, Guests, "vm {id} ends {tag}: {value:?}");
         let continuity = &mut self.disks[disk].continuity;

@@ -4,6 +4,7 @@
 //! again. It knows nothing of what the `operator` has done to that name meanwhile. [`Continuity`] judges its answers.
 
 mod client;
+mod given_up;
 mod operator;
 mod tracking;
 
@@ -15,6 +16,7 @@ use paddock_types::{Position, Time};
 
 use self::client::KeyKind::{Name, Process, Token};
 use self::client::{Client, Connection, KeyKind, Role};
+use self::given_up::GivenUp;
 use self::operator::Intervention;
 use super::log_reader::LogReader;
 use crate::check::{Continuity, Violation};
@@ -33,6 +35,7 @@ pub(super) struct Vms {
     log_reader: LogReader,
     disks: Vec<NamedDisk>,
     clients: BTreeMap<u64, Client>,
+    given_up: GivenUp,
     /// What the operator may do in this run, with weights.
     interventions: Vec<(Intervention, u32)>,
     /// Numbers clients, connections, requests and snapshots.
@@ -82,6 +85,8 @@ enum Action {
     Operate,
     /// One further intervention on this disk, soon after an outage.
     FollowUp(usize),
+    /// A snapshot of this disk, or an inspection on this host, while writes that were given up are on their way.
+    Look(usize, HostId),
     Step(u64),
     /// What was left in the socket of a dead connection reaches the gateway.
     LateWrites(HostId, ClientId, Vec<(u64, Io)>),
@@ -109,6 +114,7 @@ impl Vms {
             log_reader: LogReader::new(world.head()),
             disks: (1..=rng.pick(&[1, 1, 1, 2])).map(disk).collect(),
             clients: BTreeMap::new(),
+            given_up: GivenUp::default(),
             interventions: Intervention::draw_weights(&mut rng, uses_catalogue),
             next_tag: VM_TAGS,
             intervention_gap: span / rng.pick(&[8, 20, 50]),
@@ -143,6 +149,7 @@ impl Vms {
             }
             Some(Action::LateWrites(host, connection, writes)) if world.has_connection(connection) => {
                 world.totals.add_work(Work::LateWrites, writes.len());
+                self.judge_late_writes(world, connection, writes.iter().map(|&(tag, _)| tag));
                 for (tag, io) in writes {
                     world.enqueue(host, Input::Gateway(ToGateway::Submit(connection, tag, io)));
                 }
@@ -150,6 +157,7 @@ impl Vms {
             }
             Some(Action::Notice(connection)) => world.end_connection(connection, Ending::Broken),
             Some(Action::FollowUp(disk)) if self.phase == Phase::Faults => self.operate(world, disk),
+            Some(Action::Look(disk, host)) if self.phase == Phase::Faults => self.look(world, disk, host),
             Some(Action::Step(id)) if self.clients.contains_key(&id) => {
                 self.step(world, id);
                 let gap = Duration::from_micros(1) + self.rng.any_scale(self.step_gap);

@@ -87,6 +87,16 @@ impl Vms {
         }
     }
 
+    pub(super) fn look(&mut self, world: &mut World, at: usize, host: HostId) {
+        let head = world.head().clone();
+        let Some(disk) = head.disk_named(&self.disks[at].name) else { return };
+        if self.rng.one_in(2) {
+            self.start(world, at, host, Role::Inspector);
+        } else if let Some(command) = self.make(world, Intervention::Snapshot, disk, at) {
+            world.command_anywhere(command);
+        }
+    }
+
     fn draw_intervention(&mut self, disk: &Disk, at: usize) -> Option<Intervention> {
         let named = &self.disks[at];
         let rolls_back = self.interventions.iter().any(|&(chosen, _)| chosen == Intervention::RollBack);

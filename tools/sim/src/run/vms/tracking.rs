@@ -108,13 +108,11 @@ impl Vms {
                 _ => continue,
             };
             let host = host_of(world, host);
-            // A later client may have the same name, and the end of a token's use releases nothing.
+            // A later client may have the same name or token.
             let runs = |client: &Client| {
                 (client.disk, client.host) == (at, host)
                     && client.admitted.is_some_and(|since| since <= self.log_reader.state().position())
-                    && client.key.is_some_and(|key| {
-                        (!key.is_token() || key.process().is_some()) && ended.contains(&key)
-                    })
+                    && client.key.is_some_and(|key| ended.contains(&key))
             };
             if self.clients.values().any(runs) {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
