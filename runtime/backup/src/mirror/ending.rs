@@ -45,16 +45,16 @@ impl Group<'_> {
     }
 
     /// Whether the other site has the group, or has left a point of it.
-    pub(super) fn is_expected(&self, site: &str) -> bool {
-        let is_claimed = self.peer(site).is_some_and(|peer| peer.term == self.progress().0);
-        (is_claimed && !self.has_ended()) || self.next_point(site).is_some()
+    pub(super) fn is_expected(&self) -> bool {
+        let is_claimed = self.peer().is_some_and(|peer| peer.term == self.progress().0);
+        (is_claimed && !self.has_ended()) || self.next_point().is_some()
     }
 
-    pub(super) fn is_to_be_ended(&self, site: &str) -> bool {
+    pub(super) fn is_to_be_ended(&self) -> bool {
         let (latest, newest) = self.progress();
         // Old copies from the site's time as a standby have earlier terms.
-        let was_source = self.claims().any(|it| it.site == site && it.term == latest)
-            && self.peer(site).is_none_or(|peer| peer.term < latest)
+        let was_source = self.claims().any(|it| it.site == self.site && it.term == latest)
+            && self.peer().is_none_or(|peer| peer.term < latest)
             && self.mark().is_none_or(|mark| mark.term < latest);
         // Whoever moves a group away may remove its disks as soon as they are demoted.
         let is_handed_over = newest == Some(MirrorPoint { term: latest, number: FINAL });
@@ -72,7 +72,7 @@ impl Mirrors<'_> {
         // A survey lists the disks first, so it can show a new group's claim without them.
         let (term, point) = group.progress();
         self.survey_again(group)?;
-        if !group.is_to_be_ended(&self.site) {
+        if !group.is_to_be_ended() {
             return Ok(());
         }
         if let Some(acknowledged) = group.acks().max() {

@@ -19,8 +19,8 @@ const MISFITS: [&str; 3] = ["no_base", "changed", "other_base"];
 
 impl Group<'_> {
     /// The peer's oldest point that this site lacks, unless one before that has yet to be sent again.
-    pub(super) fn next_point(&self, own_site: &str) -> Option<(MirrorPoint, Note)> {
-        let (peer, own) = (self.peer(own_site)?, self.point());
+    pub(super) fn next_point(&self) -> Option<(MirrorPoint, Note)> {
+        let (peer, own) = (self.peer()?, self.point());
         // A standby that has lost its disks is behind the last acknowledgement, and nothing before that will come.
         let reached = self.acks().chain(own).chain(peer.origin).max();
         let points = self.notes.iter().filter_map(|note| match note {
@@ -35,27 +35,27 @@ impl Group<'_> {
     }
 
     /// The peer's term, if the group is demoted, and the peer was promoted with all its data.
-    pub(super) fn handed_over_in(&self, site: &str) -> Option<u32> {
+    pub(super) fn handed_over_in(&self) -> Option<u32> {
         let mark = self.mark().filter(|mark| mark.side == MirrorSide::Demoted)?;
         let last = MirrorPoint { term: mark.term, number: FINAL };
-        self.peer(site).filter(|peer| peer.origin == Some(last)).map(|peer| peer.term)
+        self.peer().filter(|peer| peer.origin == Some(last)).map(|peer| peer.term)
     }
 
-    fn has_sent(&self, own_site: &str) -> bool {
-        self.notes.iter().any(|note| is_left_by(note, own_site, self.followed_term(own_site)))
+    fn has_sent(&self) -> bool {
+        self.notes.iter().any(|note| is_left_by(note, self.site, self.followed_term()))
     }
 
     /// A site that has removed its disks to end a split has no mark.
-    fn followed_term(&self, own_site: &str) -> u32 {
-        self.mark().map(|mark| mark.term).or(self.peer(own_site).map(|peer| peer.term)).unwrap_or(0)
+    fn followed_term(&self) -> u32 {
+        self.mark().map(|mark| mark.term).or(self.peer().map(|peer| peer.term)).unwrap_or(0)
     }
 
     fn unacknowledged(&self) -> Option<MirrorPoint> {
         self.point().filter(|&point| self.acks().all(|ack| ack < point))
     }
 
-    pub(super) fn has_work_as_standby(&self, site: &str) -> bool {
-        self.next_point(site).is_some() || self.unacknowledged().is_some() || self.has_sent(site)
+    pub(super) fn has_work_as_standby(&self) -> bool {
+        self.next_point().is_some() || self.unacknowledged().is_some() || self.has_sent()
     }
 }
 
@@ -70,7 +70,7 @@ fn is_left_by(note: &Note, own_site: &str, last_term: u32) -> bool {
 
 impl Mirrors<'_> {
     pub(super) fn catch_up(&self, group: &mut Group) -> Result<()> {
-        if let (Some(term), Some(mark)) = (group.handed_over_in(&self.site), group.mark()) {
+        if let (Some(term), Some(mark)) = (group.handed_over_in(), group.mark()) {
             let last = MirrorPoint { term: mark.term, number: FINAL };
             self.make_standby(group, &group.members(), term, Some(last))?;
         }
@@ -79,7 +79,7 @@ impl Mirrors<'_> {
             if let Some(point) = group.unacknowledged() {
                 self.note(group, Note::Ack(point))?;
             }
-            let Some((point, note)) = group.next_point(&self.site) else { return Ok(()) };
+            let Some((point, note)) = group.next_point() else { return Ok(()) };
             match self.apply_point(group, point, &note) {
                 // The source sends a point again if the store lacks it.
                 Err(problem) if [DAMAGED, WRONG_KEY].contains(&&*problem.code) => {
@@ -95,8 +95,8 @@ impl Mirrors<'_> {
 
     /// Deletes what the site has left in the store from its time as the source. Its claim would stop the other site.
     pub(super) fn withdraw(&self, group: &mut Group) -> Result<()> {
-        if group.has_sent(&self.site) {
-            let term = group.followed_term(&self.site);
+        if group.has_sent() {
+            let term = group.followed_term();
             self.delete_data(group, |point| point.term <= term)?;
             self.delete_notes(group, |note| is_left_by(note, &self.site, term))?;
         }
@@ -104,8 +104,7 @@ impl Mirrors<'_> {
     }
 
     fn apply_point(&self, group: &mut Group, point: MirrorPoint, note: &Note) -> Result<()> {
-        let term =
-            group.peer(&self.site).map_or(0, |peer| peer.term).max(group.mark().map_or(0, |it| it.term));
+        let term = group.peer().map_or(0, |peer| peer.term).max(group.mark().map_or(0, |it| it.term));
         let (parts, mut disks, mut unfit) = (self.parts(group, note)?, Vec::new(), Vec::new());
         for part in &parts {
             let name = &part.manifest.disk;

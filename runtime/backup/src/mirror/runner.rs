@@ -89,7 +89,7 @@ impl Mirrors<'_> {
                         } else if !must_wait && self.has_work(group, period) {
                             Some(Task::Serve(period))
                         } else {
-                            group.lacks_claim(&self.site).then_some(Task::Claim)
+                            group.lacks_claim().then_some(Task::Claim)
                         };
                         if let Some(task) = task.filter(|_| !rests) {
                             work.busy.insert(group.id, is_first && matches!(task, Task::Serve(_)));
@@ -143,15 +143,11 @@ impl Mirrors<'_> {
     }
 
     fn follows(&self, group: &Group) -> bool {
-        group.side() == MirrorSide::Standby || group.handed_over_in(&self.site).is_some()
+        group.side() == MirrorSide::Standby || group.handed_over_in().is_some()
     }
 
     fn has_work(&self, group: &Group, period: Duration) -> bool {
-        if self.follows(group) {
-            group.has_work_as_standby(&self.site)
-        } else {
-            group.has_work_as_source(&self.site, period)
-        }
+        if self.follows(group) { group.has_work_as_standby() } else { group.has_work_as_source(period) }
     }
 
     fn serve(&self, group: &mut Group, period: Duration) -> Result<()> {

@@ -59,20 +59,20 @@ impl Group<'_> {
     }
 
     /// The pending points that the store lacks, each with the one before it.
-    fn unsent(&self, own_site: &str) -> Vec<(MirrorPoint, Option<MirrorPoint>)> {
+    fn unsent(&self) -> Vec<(MirrorPoint, Option<MirrorPoint>)> {
         let Backlog { acknowledged, pending, .. } = self.backlog();
         let before = [acknowledged].into_iter().chain(pending.iter().copied().map(Some));
         let is_stored = |wanted: &(MirrorPoint, Option<MirrorPoint>)| {
             self.notes.iter().any(|note| {
-                matches!(note, Note::Point { site, point, previous, .. } if site == own_site && (*point, *previous) == *wanted)
+                matches!(note, Note::Point { site, point, previous, .. } if site == self.site && (*point, *previous) == *wanted)
             })
         };
         pending.iter().copied().zip(before).filter(|it| !is_stored(it)).collect()
     }
 
     /// The point to take now, if any. Each group has its own moment in the period, so that the log's load is even.
-    fn due_point(&self, site: &str, period: Duration) -> Option<MirrorPoint> {
-        let (term, Backlog { pending, newest, .. }) = (self.term(site), self.backlog());
+    fn due_point(&self, period: Duration) -> Option<MirrorPoint> {
+        let (term, Backlog { pending, newest, .. }) = (self.term(), self.backlog());
         let members = self.members();
         if self.side() == MirrorSide::Demoted {
             let last = MirrorPoint { term: self.mark()?.term, number: FINAL };
@@ -89,21 +89,21 @@ impl Group<'_> {
     }
 
     /// Whether the other site could miss that this one has the group.
-    pub(super) fn lacks_claim(&self, site: &str) -> bool {
+    pub(super) fn lacks_claim(&self) -> bool {
         self.side() != MirrorSide::Standby
-            && self.rival(site).is_none()
-            && (self.claims().all(|it| it.site != site) || self.notes.iter().any(is_end))
+            && self.rival().is_none()
+            && (self.claims().all(|it| it.site != self.site) || self.notes.iter().any(is_end))
     }
 
-    pub(super) fn has_work_as_source(&self, site: &str, period: Duration) -> bool {
-        self.lacks_claim(site) || !self.unsent(site).is_empty() || self.due_point(site, period).is_some()
+    pub(super) fn has_work_as_source(&self, period: Duration) -> bool {
+        self.lacks_claim() || !self.unsent().is_empty() || self.due_point(period).is_some()
     }
 }
 
 impl Mirrors<'_> {
     /// With a period of zero, a point is always due.
     pub(super) fn send(&self, group: &mut Group, period: Duration) -> Result<()> {
-        if let Some(rival) = group.rival(&self.site) {
+        if let Some(rival) = group.rival() {
             return Err(Problem::new(Kind::Conflict, "mirror_split", "the other site has been promoted")
                 .because(format!("the cluster {} is the source in term {}", rival.site, rival.term))
                 .next("stop the VMs at the site that is to follow, and run paddock mirror rejoin there"));
@@ -111,7 +111,7 @@ impl Mirrors<'_> {
         self.claim(group)?;
         self.prune(group)?;
         self.send_unsent(group)?;
-        if let Some(point) = group.due_point(&self.site, period) {
+        if let Some(point) = group.due_point(period) {
             self.take(group, point.snapshot(group.id))?;
             self.send_unsent(group)?;
         }
@@ -119,10 +119,7 @@ impl Mirrors<'_> {
     }
 
     pub(super) fn claim(&self, group: &mut Group) -> Result<()> {
-        self.note(
-            group,
-            Note::Claim { site: self.site.clone(), term: group.term(&self.site), origin: group.point() },
-        )?;
+        self.note(group, Note::Claim { site: self.site.clone(), term: group.term(), origin: group.point() })?;
         self.delete_notes(group, is_end)
     }
 
@@ -151,7 +148,7 @@ impl Mirrors<'_> {
             .next("put that disk and its label back; or promote the group here, and demote it again"));
         }
         let Backlog { pending, acknowledged, .. } = group.backlog();
-        for (point, previous) in group.unsent(&self.site) {
+        for (point, previous) in group.unsent() {
             let (mut parts, mut granted) = (Vec::new(), Vec::new());
             for disk in &group.members() {
                 let Some(snapshot) = group.snapshot_at(disk, point) else { continue };
@@ -230,7 +227,7 @@ impl Mirrors<'_> {
     }
 
     pub(super) fn prune_store(&self, group: &mut Group, acknowledged: MirrorPoint) -> Result<()> {
-        let term = group.term(&self.site);
+        let term = group.term();
         self.delete_notes(group, |note| match note {
             Note::Claim { site, term: earlier, .. } => *site == self.site && *earlier < term,
             Note::Point { site, point, .. } => *site == self.site && *point <= acknowledged,

@@ -50,9 +50,7 @@ impl Mirrors<'_> {
         let state = match group.side() {
             MirrorSide::Standby if group.has_ended() => GroupState::Ended,
             MirrorSide::Standby => GroupState::Standby,
-            _ if group.rival(&self.site).is_some() && group.handed_over_in(&self.site).is_none() => {
-                GroupState::Split
-            }
+            _ if group.rival().is_some() && group.handed_over_in().is_none() => GroupState::Split,
             MirrorSide::Demoted => GroupState::Demoted,
             MirrorSide::Source => GroupState::Source,
         };
@@ -60,8 +58,8 @@ impl Mirrors<'_> {
         let point = if is_standby { group.point() } else { group.backlog().acknowledged };
         let (time, members) = (point.and_then(|it| group.time_of(it)), group.members());
         // A last point has all there is, until some site begins a later term.
-        let term = group.term(&self.site);
-        let newest_term = if is_standby { group.peer(&self.site).map(|it| it.term) } else { Some(term) };
+        let term = group.term();
+        let newest_term = if is_standby { group.peer().map(|it| it.term) } else { Some(term) };
         let is_last =
             point.is_some_and(|it| it.number == FINAL && newest_term.is_none_or(|term| it.term >= term));
         let lag = time

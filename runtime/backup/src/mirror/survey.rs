@@ -22,6 +22,8 @@ pub(super) struct Survey<'a> {
 
 #[derive(Clone)]
 pub(super) struct Group<'a> {
+    /// This cluster's id.
+    pub(super) site: &'a str,
     pub(super) mirror: &'a str,
     pub(super) policy: &'a Mirror,
     pub(super) id: u64,
@@ -79,8 +81,15 @@ impl Mirrors<'_> {
             Survey { groups: Vec::new(), emptied: Vec::new(), store: self.backups.check_store() };
         for (mirror, policy) in all.iter().filter(|it| choice.mirror.is_none_or(|name| name == it.0)) {
             let mut groups = BTreeMap::new();
-            let new =
-                |id| Group { mirror, policy, id, disks: Vec::new(), notes: Vec::new(), claimed_name: None };
+            let new = |id| Group {
+                site: &self.site,
+                mirror,
+                policy,
+                id,
+                disks: Vec::new(),
+                notes: Vec::new(),
+                claimed_name: None,
+            };
             for disk in policy.disks(self.cluster)? {
                 if let Some(id) = group_of(mirror, policy, &disk) {
                     groups.entry(id).or_insert_with(|| new(id)).disks.push(disk);
@@ -94,9 +103,9 @@ impl Mirrors<'_> {
                 })
             });
             for group in groups.into_values().filter(|it| choice.includes(mirror, it.id)) {
-                if group.is_to_be_ended(&self.site) {
+                if group.is_to_be_ended() {
                     survey.emptied.push(group);
-                } else if !group.disks.is_empty() || group.is_expected(&self.site) {
+                } else if !group.disks.is_empty() || group.is_expected() {
                     survey.groups.push(group);
                 }
             }
@@ -253,9 +262,9 @@ impl Group<'_> {
 
     /// The site's own claims count, since every disk that had a mark may have been replaced. A new group with the name of one
     /// that has ended at the other site begins the next term.
-    pub(super) fn term(&self, site: &str) -> u32 {
-        let claimed = self.claims().filter(|it| it.site == site).map(|it| it.term);
-        let is_peers = |&term: &u32| self.peer(site).is_some_and(|peer| peer.term == term);
+    pub(super) fn term(&self) -> u32 {
+        let claimed = self.claims().filter(|it| it.site == self.site).map(|it| it.term);
+        let is_peers = |&term: &u32| self.peer().is_some_and(|peer| peer.term == term);
         let ended = self.ended_term().filter(|_| self.side() == MirrorSide::Source).filter(is_peers);
         claimed.chain(self.mark().map(|mark| mark.term)).chain(ended.map(|it| it + 1)).fold(1, u32::max)
     }
@@ -268,13 +277,13 @@ impl Group<'_> {
     }
 
     /// The latest claim of any other site.
-    pub(super) fn peer(&self, site: &str) -> Option<Claim> {
-        self.claims().filter(|it| it.site != site).max_by_key(|it| (it.term, it.origin))
+    pub(super) fn peer(&self) -> Option<Claim> {
+        self.claims().filter(|it| it.site != self.site).max_by_key(|it| (it.term, it.origin))
     }
 
     /// The claim of a site that has been promoted although this one is no standby.
-    pub(super) fn rival(&self, site: &str) -> Option<Claim> {
-        self.peer(site).filter(|peer| self.side() != MirrorSide::Standby && peer.term >= self.term(site))
+    pub(super) fn rival(&self) -> Option<Claim> {
+        self.peer().filter(|peer| self.side() != MirrorSide::Standby && peer.term >= self.term())
     }
 
     pub(super) fn awaits_first_copy(&self) -> bool {

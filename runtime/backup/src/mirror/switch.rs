@@ -36,14 +36,14 @@ impl Mirrors<'_> {
                     .because("it has joined the group while the group's other disks admit no guest here")
                     .next("remove its label; or first promote those disks here, or remove them if they are old copies"));
             }
-            if group.lacks_claim(&self.site) {
+            if group.lacks_claim() {
                 self.claim(group)?;
             }
             self.await_unused(group)
         })?;
         self.finish("demote", groups, |group| {
             self.close(group)?;
-            if group.side() == MirrorSide::Standby || group.handed_over_in(&self.site).is_some() {
+            if group.side() == MirrorSide::Standby || group.handed_over_in().is_some() {
                 return Ok(());
             }
             // The service may be sending the same points, and removing their bases.
@@ -95,9 +95,7 @@ impl Mirrors<'_> {
         store?;
         // Groups that the other site has not taken over go on as they are.
         let has_lost = |it: &Group| {
-            it.side() == MirrorSide::Standby
-                || it.rival(&self.site).is_some()
-                || (force && it.peer(&self.site).is_some())
+            it.side() == MirrorSide::Standby || it.rival().is_some() || (force && it.peer().is_some())
         };
         groups.retain(has_lost);
         if groups.is_empty() {
@@ -114,7 +112,7 @@ impl Mirrors<'_> {
 
     fn rejoin_group(&self, group: &mut Group) -> Result<()> {
         self.close(group)?;
-        if group.handed_over_in(&self.site).is_some() {
+        if group.handed_over_in().is_some() {
             return self.again_on_conflict(group, |group| self.catch_up(group));
         }
         let demoted =
@@ -130,8 +128,7 @@ impl Mirrors<'_> {
             summarise(failures, self.backups.watcher)?;
             self.remark(format!("{}@{name} keeps what the disk has now", disk.name));
         }
-        let (peer, has) =
-            (group.peer(&self.site), |disk: &Disk, point| group.snapshot_at(disk, point).is_some());
+        let (peer, has) = (group.peer(), |disk: &Disk, point| group.snapshot_at(disk, point).is_some());
         let term = peer.as_ref().map_or(0, |peer| peer.term).max(group.mark().map_or(0, |mark| mark.term));
         let known = peer.and_then(|peer| peer.origin).into_iter().chain(group.point());
         let common = known.filter(|&point| demoted.iter().any(|disk| has(disk, point))).max();
@@ -203,7 +200,7 @@ impl Mirrors<'_> {
         if group.side() != MirrorSide::Source {
             return Ok(());
         }
-        let (members, term) = (group.members(), group.term(&self.site));
+        let (members, term) = (group.members(), group.term());
         for disk in &members {
             for Snapshot { name, .. } in &disk.snapshots {
                 if MirrorPoint::of_snapshot(name)
@@ -221,7 +218,7 @@ impl Mirrors<'_> {
 
     /// The service may be applying the same points. If it has stopped in the middle of one, that is undone.
     fn take_what_is_stored(&self, group: &mut Group) -> Result<()> {
-        if group.side() == MirrorSide::Demoted && group.handed_over_in(&self.site).is_none() {
+        if group.side() == MirrorSide::Demoted && group.handed_over_in().is_none() {
             return Ok(());
         }
         let catch_up = |group: &mut Group| {
@@ -242,10 +239,10 @@ impl Mirrors<'_> {
     }
 
     fn check_nothing_is_lost(&self, group: &Group) -> Result<()> {
-        let peer_term = group.peer(&self.site).map_or(0, |peer| peer.term);
+        let peer_term = group.peer().map_or(0, |peer| peer.term);
         let cause = match (group.side(), group.point()) {
             (MirrorSide::Source, _) => return Ok(()),
-            (MirrorSide::Demoted, _) if group.rival(&self.site).is_none() => return Ok(()),
+            (MirrorSide::Demoted, _) if group.rival().is_none() => return Ok(()),
             (MirrorSide::Demoted, _) => "the other site has been promoted since this one was demoted",
             (_, Some(point)) if point.number == FINAL && point.term >= peer_term => {
                 if group.mark().is_some_and(|mark| mark.disks == group.members().len()) {
@@ -273,7 +270,7 @@ impl Mirrors<'_> {
         if let Some(mark) = group.mark().filter(|mark| mark.disks != members.len()) {
             self.remark(format!("{} has only {} of its {} disks", group.name(), members.len(), mark.disks));
         }
-        let term = group.term(&self.site).max(group.peer(&self.site).map_or(0, |peer| peer.term)) + 1;
+        let term = group.term().max(group.peer().map_or(0, |peer| peer.term)) + 1;
         let as_of = self
             .status_of(group)
             .as_of
