@@ -145,6 +145,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Long lists](long-lists.md) | Why does a list of all disks take seconds? |
 | [The support bundle](support-bundle.md) | What goes into a support bundle? |
 | [Pools](pools.md) | How are fast and slow nodes kept apart, and what does a second pool cost? |
+| [Handing a group over](handing-a-group-over.md) | How does only one site open a demoted group, through a store whose listings may be old? |
 | [Mirrors](mirrors.md) | How does a second site follow and take over, and why is the runners' routine not audited? |
 | [Moving in](moving-in.md) | How does a disk come over from Ceph or any other storage, with little downtime? |
 | [A disk's last day](a-disk-s-last-day.md) | Where is a disk's last day kept, so that its page can say why it was slow? |

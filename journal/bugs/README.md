@@ -149,6 +149,16 @@ These files still tell of an open case, which a later design has cured.
 - [A store that was truncated under its node stayed failed](truncated-store-stayed-failed.md)
 - [A read in pieces panicked if its client closed meanwhile](read-in-pieces-outlives-its-client.md)
 - [A mirror's point lacked a disk of its group](mirror-point-lacks-a-disk.md)
+- [A planned move lost the writes of a disk that had replaced a demoted one](mirror-continues-a-term-after-its-last-point.md)
+- [A planned promotion opened old data, or opened a group at both sites](mirror-promotes-by-an-old-listing.md)
+- [A site that was promoted without the store was told to yield to the old source](promoted-site-yields-to-the-old-source.md)
+- [A second rehearsal purged the first one's clones](second-rehearsal-purges-clones.md)
+- [A forced promotion gave up the stored points after a second](forced-promotion-gives-up-on-a-busy-store.md)
+- [After an accepted loss, the source overwrote the standby's good copy](mirror-overwrites-the-last-good-copy.md)
+- [A standby's data reached gateways and projects that had no right to it](standby-leaks-to-another-project.md)
+- [A project's snapshot blocked every planned move, and its label was unquoted in advice](project-s-names-disturb-a-mirror.md)
+- [A standby dated some points by their arrival](standby-dates-a-point-by-its-arrival.md)
+- [Four ways in which a mirrored group stalled](mirrored-groups-stall.md)
 - [An unreadable object stopped a disk's backups, and a new disk cost a group its last whole moment](backups-stop-or-lose-a-moment.md)
 - [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)

@@ -100,6 +100,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the five rules](one-writer.md)
 - [Tests of keys that now expect a failure](open-bugs-of-keys.md)
 - [Quotas](quotas.md)
+- [A promotion's claim comes first](promotion-claims-first.md)
 - [Tests that changed with the readmission of programs](readmission.md)
 - [The scripts' tests now run against `paddock backup`](scripts-become-paddock-backup.md)
 - [Tests that changed with a second node's word, and with signed requests](second-node-s-word.md)

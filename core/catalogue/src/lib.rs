@@ -39,7 +39,9 @@ pub use labels::{Label, LabelTotals, Labels, PROJECT_KEY};
 pub use lazy_box::{LazyBox, StaticDefault};
 pub use logged_floors::{FAILING_BLOCKS, Floor, LoggedFloors};
 pub use lost_hints::LostHints;
-pub use mirror::{MIRRORS, MirrorMark, MirrorPoint, MirrorSide, UNAUDITED_ROUTINE, is_scheduled};
+pub use mirror::{
+    DATED_POINTS, MIRRORS, MirrorMark, MirrorPoint, MirrorSide, UNAUDITED_ROUTINE, is_scheduled,
+};
 pub use owners::{
     Access, Attachment, BitmapBase, Hold, Key, KeyState, LatestClient, Migration, OwnerChange, Ownership,
     Process, Program, Role, Step, TokenId,

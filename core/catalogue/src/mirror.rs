@@ -8,6 +8,8 @@ use crate::Disk;
 pub const MIRRORS: Feature = Feature::since(Format::FOURTH);
 /// The routine work of runners on their own snapshots is not entered in the audit log, which it would soon fill.
 pub const UNAUDITED_ROUTINE: Feature = Feature::since(Format::FOURTH);
+/// A mark has the time at which the source took its point.
+pub const DATED_POINTS: Feature = Feature::since(Format::FIFTH);
 
 /// The disks of one group get their marks in one event, so they always agree on their newest whole point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,9 @@ pub struct MirrorMark {
     pub point: Option<MirrorPoint>,
     /// How many disks got this mark.
     pub disks: usize,
+    /// When the source took the point, in milliseconds since 1970. A standby's own snapshot shows only when it arrived.
+    #[serde(default, with = "paddock_types::added")]
+    pub taken_ms: Option<u64>,
 }
 
 /// Within one term, a disk goes through these in order. A disk that has never had a mark is a source.

@@ -81,6 +81,9 @@ super::json! {
         /// Unless the disk has only ever been a mirror's source, or is in none.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub mirror: Option<crate::MirrorMark>,
+        /// When the source took the snapshot that `mirror` names, in milliseconds since 1970, if that is known.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mirror_taken_ms: Option<u64>,
     }
 
     /// What became of a disk's lost blocks.

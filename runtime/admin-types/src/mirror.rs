@@ -28,5 +28,8 @@ super::json! {
     pub struct NewMirrorMark {
         pub disks: Vec<String>,
         pub mark: MirrorMark,
+        /// When the source took the mark's snapshot, in milliseconds since 1970. It is kept from format 5 on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub taken_ms: Option<u64>,
     }
 }

@@ -69,7 +69,7 @@ impl Restored {
     /// A restricted disk is closed to its project's trusted gateways too, so it is attached to the copy's alone.
     pub(super) fn before_writing(&self, admin: &Client, disk: &Disk) -> Outcome {
         if let Some(mark) = self.mark.clone() {
-            admin.set_mirror_mark(&NewMirrorMark { disks: vec![disk.exact_name()], mark })?;
+            admin.set_mirror_mark(&NewMirrorMark { disks: vec![disk.exact_name()], mark, taken_ms: None })?;
         }
         if self.settings.privacy != Privacy::Restricted {
             return Ok(());

@@ -265,6 +265,7 @@ impl Cluster {
     ) -> Result<(), ApiError> {
         if let Some(project) = self.scope().project {
             command.default_to_project(&project);
+            super::mirrors::check_is_no_point(&command)?;
         }
         // Only a command needs the position. The client of release 0.3.0 sends a key with every request, and reads too.
         if key.is_given && key.seen.is_none() {

@@ -318,6 +318,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         clone_of,
         flattening: history.flattening,
         mirror: disk.mirror.as_deref().map(super::mirrors::describe),
+        mirror_taken_ms: disk.mirror.as_ref().and_then(|mark| mark.taken_ms),
         may_have_lost_data: disk.suspect_since.is_some(),
         coalescing: view.is_coalescing(disk),
         recovering: history.pending_recovery().is_some(),

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::{Kind, MirrorMark, MirrorSide, NewMirrorMark, Problem};
-use paddock_membership::{self as membership, Command, MirrorPoint};
+use paddock_membership::{self as membership, Command, DATED_POINTS, MirrorPoint};
 
 use super::ApiError;
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
@@ -23,10 +23,28 @@ pub(super) async fn set_mark(
         Problem::new(Kind::Invalid, "bad_mark", "the group is no digest, or the snapshot is no point of it")
     })?;
     let committed = cluster.command(key.with(&new), |view| {
+        let mark =
+            membership::MirrorMark { taken_ms: new.taken_ms.filter(|_| view.has(DATED_POINTS)), ..mark };
         let disks = new.disks.iter().map(|name| Ok(find_disk(view, name)?.id));
         Ok(Command::SetMirrorMark { disks: disks.collect::<Result<_, Problem>>()?, mark })
     });
     committed.await.map(drop)
+}
+
+/// Refuses a project's snapshot that a runner would take for a point of its own.
+pub(super) fn check_is_no_point(command: &Command) -> Result<(), Problem> {
+    match command {
+        Command::Snapshot { name, .. }
+        | Command::SnapshotDisks { name, .. }
+        | Command::FinishCopy { snapshot: Some(name), .. }
+            if MirrorPoint::of_snapshot(name).is_some() =>
+        {
+            Err(Problem::new(Kind::Invalid, "bad_name", format!("a project cannot take the snapshot {name}"))
+                .because("mirrors name their own snapshots like that")
+                .next("choose a name that does not begin with auto.mirror."))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn parse(mark: &MirrorMark) -> Option<membership::MirrorMark> {
@@ -40,7 +58,7 @@ fn parse(mark: &MirrorMark) -> Option<membership::MirrorMark> {
         MirrorSide::Demoted => membership::MirrorSide::Demoted,
         MirrorSide::Standby => membership::MirrorSide::Standby,
     };
-    Some(membership::MirrorMark { group, term: mark.term, side, point, disks: mark.disks })
+    Some(membership::MirrorMark { group, term: mark.term, side, point, disks: mark.disks, taken_ms: None })
 }
 
 pub(super) fn describe(mark: &membership::MirrorMark) -> MirrorMark {

@@ -17,14 +17,16 @@ pub(super) fn is_end(note: &Note) -> bool {
 }
 
 impl Group<'_> {
-    /// The latest term and point of which the marks or the store know.
+    /// The latest term and point of which the marks or the store know. A standby's mark may have the term of a promotion
+    /// that was taken back, which no source has reached.
     fn progress(&self) -> (u32, Option<MirrorPoint>) {
         let points = self.notes.iter().filter_map(|note| match *note {
             Note::Point { point, .. } | Note::Ack(point) => Some(point),
             Note::Claim { origin, .. } => origin,
             Note::End { .. } | Note::Wish { .. } => None,
         });
-        let terms = self.claims().map(|it| it.term).chain(self.mark().map(|mark| mark.term));
+        let own = self.mark().filter(|mark| mark.side != MirrorSide::Standby);
+        let terms = self.claims().map(|it| it.term).chain(own.map(|mark| mark.term));
         (terms.max().unwrap_or(0), points.chain(self.point()).max())
     }
 
@@ -62,6 +64,7 @@ impl Group<'_> {
             |note: &Note| matches!(*note, Note::Point { point, .. } if self.acks().any(|it| it >= point));
         self.has_only_copies()
             && was_source
+            && !self.has_begun_promotion()
             && !is_handed_over
             && (!self.has_ended() || self.notes.iter().any(is_applied))
     }

@@ -1,12 +1,12 @@
 //! The standby's side: applies the store's points in order, and acknowledges each once all its disks have it.
 
-use paddock_admin_types::{Disk, Kind, LabelChange, MirrorSide, Problem, SnapshotChecksum};
-use paddock_diff::{Privacy, Reader, Settings};
+use paddock_admin_types::{Disk, Kind, LabelChange, MirrorSide, Problem, Snapshot, SnapshotChecksum};
+use paddock_diff::{Checksum, Privacy, Reader, Settings};
 use paddock_membership::MirrorPoint;
 
 use super::Mirrors;
 use super::layout::{FINAL, Note, Part};
-use super::survey::{Group, point_of, side_of};
+use super::survey::{Group, is_of_mirror, point_of, side_of};
 use crate::objects::{Download, WRONG_KEY};
 use crate::prune::remove_snapshots;
 use crate::send::{limits_of, settings_of};
@@ -16,6 +16,7 @@ use crate::{DAMAGED, Result, digest, during, unreadable};
 const BYTES_AHEAD: usize = 8 << 20;
 /// The codes with which a disk refuses a diff that was made from other data.
 const MISFITS: [&str; 3] = ["no_base", "changed", "other_base"];
+const NAME_TAKEN: &str = "disk_exists";
 
 impl Group<'_> {
     /// The peer's oldest point that this site lacks, unless one before that has yet to be sent again.
@@ -38,16 +39,18 @@ impl Group<'_> {
     pub(super) fn handed_over_in(&self) -> Option<u32> {
         let mark = self.mark().filter(|mark| mark.side == MirrorSide::Demoted)?;
         let last = MirrorPoint { term: mark.term, number: FINAL };
-        self.peer().filter(|peer| peer.origin == Some(last)).map(|peer| peer.term)
+        let peer = self.peer().filter(|peer| peer.origin == Some(last))?;
+        self.members().iter().all(|disk| self.snapshot_at(disk, last).is_some()).then_some(peer.term)
     }
 
     fn has_sent(&self) -> bool {
         self.notes.iter().any(|note| is_left_by(note, self.site, self.followed_term()))
     }
 
-    /// A site that has removed its disks to end a split has no mark.
+    /// A site that has removed its disks to end a split has no mark. One whose promotion got no further than its claim has
+    /// an earlier term in its mark.
     fn followed_term(&self) -> u32 {
-        self.mark().map(|mark| mark.term).or(self.peer().map(|peer| peer.term)).unwrap_or(0)
+        self.mark().map(|mark| mark.term).max(self.peer().map(|peer| peer.term)).unwrap_or(0)
     }
 
     fn unacknowledged(&self) -> Option<MirrorPoint> {
@@ -59,7 +62,7 @@ impl Group<'_> {
     }
 }
 
-/// A note of a later term than the mark's comes from a promotion since the mark was read.
+/// A note of a later term comes from a promotion that is under way, or has ended since the mark was read.
 fn is_left_by(note: &Note, own_site: &str, last_term: u32) -> bool {
     matches!(
         note,
@@ -75,6 +78,7 @@ impl Mirrors<'_> {
             self.make_standby(group, &group.members(), term, Some(last))?;
         }
         self.withdraw(group)?;
+        self.check_last_point(group)?;
         loop {
             if let Some(point) = group.unacknowledged() {
                 self.note(group, Note::Ack(point))?;
@@ -93,6 +97,28 @@ impl Mirrors<'_> {
         }
     }
 
+    /// A source that has lost both its disks' marks and the store's notes can send a second last point of the same name.
+    fn check_last_point(&self, group: &Group) -> Result<()> {
+        let Some(last) = group.unacknowledged().filter(|_| group.has_all_writes()) else { return Ok(()) };
+        let is_last = |it: &&Note| matches!(it, Note::Point { site, point, .. } if *point == last && site != group.site);
+        let members = group.members();
+        let has = |part: &Part| {
+            let own = members.iter().filter(|it| it.name == part.manifest.disk);
+            own.filter_map(|disk| group.snapshot_at(disk, last)).any(|it| !differs(it, part))
+        };
+        for note in group.notes.iter().filter(is_last) {
+            if !self.parts(group, note)?.iter().all(has) {
+                return Err(Problem::new(
+                    Kind::Conflict,
+                    "mirror_differs",
+                    "its last point differs between the sites",
+                )
+                .next("call the move off with paddock mirror promote at the source, and demote it again"));
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes what the site has left in the store from its time as the source. Its claim would stop the other site.
     pub(super) fn withdraw(&self, group: &mut Group) -> Result<()> {
         if group.has_sent() {
@@ -108,9 +134,16 @@ impl Mirrors<'_> {
         let (parts, mut disks, mut unfit) = (self.parts(group, note)?, Vec::new(), Vec::new());
         for part in &parts {
             let name = &part.manifest.disk;
-            match self.apply_part(group, term, point, part).map_err(|it| during(format!("for {name}"), it))? {
-                Some(disk) => disks.push(disk),
-                None => unfit.push(name.clone()),
+            match self.apply_part(group, term, point, part) {
+                Ok(Some(disk)) => disks.push(disk),
+                Ok(None) => unfit.push(name.clone()),
+                Err(problem) => {
+                    // The source then sends the point anew as soon as its own disk has another name.
+                    if problem.code == NAME_TAKEN {
+                        self.note(group, Note::Wish { disk: digest(name), point: Some(point) })?;
+                    }
+                    return Err(during(format!("for {name}"), problem));
+                }
             }
         }
         if !unfit.is_empty() {
@@ -122,7 +155,8 @@ impl Mirrors<'_> {
         for (disk, part) in disks.iter().zip(&parts) {
             self.copy_settings(disk, &part.manifest.settings)?;
         }
-        self.mark(group, &disks, (term, MirrorSide::Standby), Some(point))?;
+        let taken_ms = parts.iter().filter_map(|it| it.taken_ms).min();
+        self.mark_with_time(group, &disks, (term, MirrorSide::Standby), (Some(point), taken_ms))?;
         if group.side() == MirrorSide::Standby && group.point() >= Some(point) {
             Ok(())
         } else {
@@ -133,7 +167,6 @@ impl Mirrors<'_> {
     /// Returns the disk once it has the point, or `None` if it needs a full copy for that.
     fn apply_part(&self, group: &Group, term: u32, point: MirrorPoint, part: &Part) -> Result<Option<Disk>> {
         let (name, admin) = (&part.manifest.disk, self.cluster.admin());
-        let checksum = part.manifest.checksum.to_string();
         let misfit = |cause: &str| {
             self.remark(format!("{name} needs a full copy for {}: {cause}", point.snapshot(group.id)));
             None
@@ -141,9 +174,12 @@ impl Mirrors<'_> {
         let open = || {
             Reader::new(Download::new(&self.backups, part.stream(), BYTES_AHEAD, &|_| ())).map_err(unreadable)
         };
-        let outcome = match self.find_standby(group, name, point)? {
+        let outcome = match self.find_standby(group, part, point)? {
             Some(disk) if group.snapshot_at(&disk, point).is_some() => Ok(()),
-            Some(disk) => self.cluster.change_standby(&disk, &mut open()?),
+            Some(disk) => {
+                self.close_as_source_is(&disk, part.manifest.settings.privacy)?;
+                self.cluster.change_standby(&disk, &mut open()?)
+            }
             None if part.is_full => {
                 let mark = group.new_mark(term, MirrorSide::Standby, None, 1);
                 self.cluster.import(name, &mut open()?, Some(mark)).map(drop)
@@ -151,7 +187,7 @@ impl Mirrors<'_> {
             None => return Ok(misfit("this site lacks the disk")),
         };
         // Whatever the outcome, another runner may have applied the point meanwhile.
-        let disk = self.find_standby(group, name, point)?;
+        let disk = self.find_standby(group, part, point)?;
         let Some((disk, snapshot)) = disk.as_ref().and_then(|it| Some((it, group.snapshot_at(it, point)?)))
         else {
             return match outcome {
@@ -159,24 +195,20 @@ impl Mirrors<'_> {
                 outcome => outcome.and(Err(moved_on())),
             };
         };
-        match &snapshot.checksum {
-            // A standby that is larger than its source may end in a longer block, which has another checksum.
-            _ if snapshot.size != part.manifest.size => {}
-            Some(own) if *own == checksum => {}
-            // A runner was killed before it recorded that. The next diff would have to read the whole disk.
-            None => admin
-                .note_checksum(&disk.exact_name(), &SnapshotChecksum { snapshot: snapshot.id, checksum })?,
-            Some(_) => {
-                return remove_snapshots(self.cluster, disk, [snapshot])
-                    .map(|()| misfit("its checksum differs"));
-            }
+        if differs(snapshot, part) {
+            return remove_snapshots(self.cluster, disk, [snapshot]).map(|()| misfit("its checksum differs"));
+        }
+        // A runner was killed before it recorded that. The next diff would have to read the whole disk.
+        if snapshot.checksum.is_none() && snapshot.size == part.manifest.size {
+            let checksum = part.manifest.checksum.to_string();
+            admin.note_checksum(&disk.exact_name(), &SnapshotChecksum { snapshot: snapshot.id, checksum })?;
         }
         Ok(Some(disk.clone()))
     }
 
-    /// The disk of this name, which must be a standby that has yet to get past the point.
-    fn find_standby(&self, group: &Group, name: &str, point: MirrorPoint) -> Result<Option<Disk>> {
-        let disk = match self.cluster.admin().disk(name) {
+    /// The disk of the part's name, which must be a standby that has yet to get past the point.
+    fn find_standby(&self, group: &Group, part: &Part, point: MirrorPoint) -> Result<Option<Disk>> {
+        let disk = match self.cluster.admin().disk(&part.manifest.disk) {
             Err(problem) if problem.kind == Kind::NotFound => return Ok(None),
             disk => disk?,
         };
@@ -186,19 +218,26 @@ impl Mirrors<'_> {
         }
         let mark = disk.mirror.as_ref();
         let id = mark.and_then(|mark| u64::from_str_radix(&mark.group, 16).ok());
-        if !id.is_some_and(|id| super::survey::is_of_mirror(id, group.mirror)) {
-            return Err(Problem::new(
-                Kind::Conflict,
-                "disk_exists",
-                "this site has another disk of that name",
-            )
-            .next("rename one of the two"));
+        let is_copy = id == Some(group.id)
+            || (side_of(&disk) == MirrorSide::Standby && id.is_some_and(|id| is_of_mirror(id, group.mirror)));
+        if !is_copy {
+            return Err(name_taken().next("rename one of the two"));
+        }
+        if side_of(&disk) == MirrorSide::Standby {
+            check_nothing_leaks(&disk, part)?;
         }
         let is_past = id == Some(group.id) && mark.and_then(point_of) > Some(point);
         if side_of(&disk) != MirrorSide::Standby || is_past { Err(moved_on()) } else { Ok(Some(disk)) }
     }
 
-    /// A disk can become private only when it is made. If its source has been replaced by such a one, it is restricted.
+    /// Comes before the disk gets any data. A disk can become private only when it is made, so it is restricted instead.
+    fn close_as_source_is(&self, disk: &Disk, wanted: Privacy) -> Result<()> {
+        if closeness(settings_of(disk).privacy) < closeness(wanted) {
+            self.cluster.admin().detach_disk(&disk.exact_name(), false)?;
+        }
+        Ok(())
+    }
+
     fn copy_settings(&self, disk: &Disk, wanted: &Settings) -> Result<()> {
         let (admin, name, own) = (self.cluster.admin(), disk.exact_name(), settings_of(disk));
         if own.labels != wanted.labels {
@@ -215,6 +254,49 @@ impl Mirrors<'_> {
         }
         Ok(())
     }
+}
+
+/// A standby that is larger than its source may end in a longer block, which has another checksum.
+fn differs(snapshot: &Snapshot, part: &Part) -> bool {
+    let (size, checksum) = (part.manifest.size, part.manifest.checksum.to_string());
+    let is_comparable = Checksum::survives_growth(size, snapshot.size);
+    snapshot.size < size || (is_comparable && snapshot.checksum.as_ref().is_some_and(|own| *own != checksum))
+}
+
+fn closeness(privacy: Privacy) -> u8 {
+    match privacy {
+        Privacy::Open => 0,
+        Privacy::Private => 1,
+        Privacy::Restricted => 2,
+    }
+}
+
+/// The source's disk may be another one than the standby is a copy of, and only have its name. The standby keeps its
+/// snapshots, and gets the source's project and privacy. So those must not admit anybody new to the snapshots.
+fn check_nothing_leaks(standby: &Disk, part: &Part) -> Result<()> {
+    let (name, wanted) = (&standby.name, &part.manifest.settings);
+    let project = wanted.labels.get("project");
+    let has_own_snapshots = standby.snapshots.iter().any(|it| MirrorPoint::of_snapshot(&it.name).is_none());
+    let is_opened = wanted.privacy == Privacy::Open && settings_of(standby).privacy != Privacy::Open;
+    let (cause, command) = if standby.labels.get("project") != project {
+        let change =
+            project.map_or("--remove project".to_owned(), |it| format!("project={}", shell_words::quote(it)));
+        ("its project is not that of the source's disk", format!("label {name} {change}"))
+    } else if part.is_full && is_opened && has_own_snapshots {
+        (
+            "it is closed and has snapshots, and the source's disk is open",
+            format!("detach {name} --to-anyone"),
+        )
+    } else {
+        return Ok(());
+    };
+    Err(name_taken()
+        .because(cause)
+        .next(format!("rename one of the two; or if they are the same disk, run paddock disk {command}")))
+}
+
+fn name_taken() -> Problem {
+    Problem::new(Kind::Conflict, NAME_TAKEN, "this site has another disk of that name")
 }
 
 fn moved_on() -> Problem {

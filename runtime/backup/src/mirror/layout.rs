@@ -34,7 +34,8 @@ pub(super) enum Note {
     Ack(MirrorPoint),
     /// The source of this term has no disk of the group any more. A later term or point makes that void.
     End { term: u32, point: Option<MirrorPoint> },
-    /// The disk with this digest is to be sent in full: in this point, or else in the next.
+    /// The disk with this digest is to be sent in full: in this point, or else in the next. If the point is still stored,
+    /// it waits because the standby has another disk of that name.
     Wish { disk: String, point: Option<MirrorPoint> },
 }
 
@@ -50,6 +51,8 @@ pub(super) struct Part {
     pub(super) folder: String,
     pub(super) is_full: bool,
     pub(super) manifest: Manifest,
+    /// When the source took the point, in milliseconds since 1970. Release 0.4.0 does not say.
+    pub(super) taken_ms: Option<u64>,
 }
 
 pub(super) fn folder_of(mirror: &str, kind: &str) -> String {
@@ -157,6 +160,11 @@ impl Mirrors<'_> {
         String::from_utf8(name?).ok()
     }
 
+    /// Asks for a claim by its name, which a mount answers from its server even while it lists the folder from its cache.
+    pub(super) fn still_has(&self, group: &Group, claim: &Note) -> Result<bool> {
+        Ok(self.backups.store.find(&group.object_of(claim), MAX_PARTS_BYTES)?.is_some())
+    }
+
     pub(super) fn put_parts(&self, group: &mut Group, note: Note, disks: Vec<Part>) -> Result<()> {
         let text = serde_json::to_vec(&Parts { version: VERSION, disks }).expect("it is plain data");
         self.backups.put_sealed(&group.object_of(&note), &text).map(|()| group.notes.push(note))
@@ -183,7 +191,7 @@ impl Mirrors<'_> {
     /// Deletes what this site has uploaded for those points, also if it never got as far as their notes.
     pub(super) fn delete_data(&self, group: &Group, is_stale: impl Fn(MirrorPoint) -> bool) -> Result<()> {
         let mut stale = Vec::new();
-        self.backups.store.list(&group.data_of(&self.site), |object| {
+        self.backups.store.list_with_drafts(&group.data_of(&self.site), |object| {
             if object.location.as_ref().rsplit('/').nth(2).and_then(parse_point).is_some_and(&is_stale) {
                 stale.push(object.location.to_string());
             }

@@ -9,19 +9,21 @@
 //! - Only the cluster changes a standby's side or rolls it back, by a command that refuses a step back.
 //! - A diff that does not fit is never forced. The standby asks for a full copy instead.
 //!
-//! [`layout`] names the objects, [`survey`] says where each group stands, [`switch`] has the operators' steps, and
-//! [`ending`] is about groups that lose their last disk.
+//! [`layout`] names the objects, [`survey`] says where each group stands, and [`term`] which site is its source.
+//! [`switch`] and [`promote`] have the operators' steps, and [`ending`] is about groups that lose their last disk.
 
 mod ending;
 mod follow;
 mod layout;
 mod policy;
+mod promote;
 mod rehearse;
 mod runner;
 mod send;
 mod status;
 mod survey;
 mod switch;
+mod term;
 mod verify;
 
 use std::path::Path;
@@ -67,6 +69,11 @@ impl<'a> Mirrors<'a> {
     fn new(backups: Backups<'a>, cluster: &'a dyn Cluster) -> Result<Self> {
         check_credential(cluster)?;
         Ok(Self { backups, cluster, site: cluster.admin().cluster().to_string() })
+    }
+
+    /// The same, with this limit on each call to the store.
+    fn within(&self, limit: std::time::Duration) -> Self {
+        Self { backups: self.backups.within(limit), cluster: self.cluster, site: self.site.clone() }
     }
 
     fn remark(&self, text: impl std::fmt::Display) {

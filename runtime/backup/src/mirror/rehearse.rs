@@ -14,8 +14,14 @@ const LABEL: &str = "rehearsal";
 /// An operator keeps a clone by giving it another name.
 const SUFFIX: &str = "-rehearsal";
 
+/// The id of the group from which a rehearsal has cloned the disk, unless the disk has been renamed since.
+pub(super) fn rehearsed_group(disk: &Disk) -> Option<u64> {
+    let snapshot = disk.labels.get(LABEL).filter(|_| disk.name.ends_with(SUFFIX))?;
+    Some(MirrorPoint::of_snapshot(snapshot)?.0)
+}
+
 impl Mirrors<'_> {
-    /// Returns the clones. A group that has a whole set of them keeps it.
+    /// Returns the clones. A group that has some already keeps them, and gets no new ones.
     pub fn rehearse(&self, choice: Choice) -> Result<Vec<Disk>> {
         let mut groups = self.chosen(choice)?.groups;
         groups.retain(|group| group.side() == MirrorSide::Standby);
@@ -41,26 +47,22 @@ impl Mirrors<'_> {
             .cluster
             .admin()
             .find_disks(&DiskFilter { label: Some(LABEL.into()), ..DiskFilter::default() })?;
-        let is_chosen =
-            |(id, _)| choice.mirror.is_some_and(|it| is_of_mirror(id, it) && choice.includes(it, id));
-        clones.retain(|clone| clone.name.ends_with(SUFFIX));
-        clones.retain(|clone| MirrorPoint::of_snapshot(&clone.labels[LABEL]).is_some_and(is_chosen));
+        let is_chosen = |id| choice.mirror.is_some_and(|it| is_of_mirror(id, it) && choice.includes(it, id));
+        clones.retain(|clone| rehearsed_group(clone).is_some_and(is_chosen));
         Ok(clones)
     }
 
     fn clone_group(&self, group: &Group) -> Result<()> {
         let (admin, members) = (self.cluster.admin(), group.members());
-        let snapshot = group.point().ok_or_else(super::switch::no_point)?.snapshot(group.id);
+        let snapshot = group.point().ok_or_else(super::promote::no_point)?.snapshot(group.id);
         let name_of = |disk: &Disk| format!("{}{SUFFIX}", disk.name);
-        let is_own = |clone: &Disk| {
-            clone
-                .labels
-                .get(LABEL)
-                .and_then(|it| MirrorPoint::of_snapshot(it))
-                .is_some_and(|it| it.0 == group.id)
+        // Any project may give a disk of its own such a name and label.
+        let clone_of = |disk: &Disk| {
+            let clone = admin.disk(&name_of(disk)).ok()?;
+            let is_own = clone.labels.get("project") == disk.labels.get("project");
+            (is_own && rehearsed_group(&clone) == Some(group.id)).then_some(clone)
         };
-        let earlier =
-            Vec::from_iter(members.iter().filter_map(|disk| admin.disk(&name_of(disk)).ok().filter(is_own)));
+        let earlier = Vec::from_iter(members.iter().filter_map(clone_of));
         if earlier.len() == members.len()
             && earlier.iter().all(|it| it.labels[LABEL] == earlier[0].labels[LABEL])
         {
@@ -73,16 +75,27 @@ impl Mirrors<'_> {
             }
             return Ok(());
         }
-        // The runner has replaced their point before the set was whole, or the command was killed.
-        earlier.iter().try_for_each(|clone| self.purge(clone))?;
+        if let Some(clone) = earlier.first() {
+            let (mirror, name) = (group.mirror, group.name());
+            let message = format!("{} is left from an earlier rehearsal", clone.name);
+            return Err(Problem::new(Kind::Conflict, "rehearsal_exists", message)
+                .because("the group's other disks have no clone of the same point")
+                .next(format!(
+                    "rename the clones that you want to keep, and delete the others with \
+                     paddock mirror rehearse {mirror} --end --group={}",
+                    shell_words::quote(&name)
+                )));
+        }
+        let mut made = Vec::new();
         for disk in &members {
             let mut labels = BTreeMap::from([(LABEL.to_owned(), snapshot.clone())]);
             labels.extend(disk.labels.clone().remove_entry("project"));
-            admin.create_clone(
-                &disk.exact_name(),
-                Some(&snapshot),
-                &NewClone { labels, ..NewClone::named(name_of(disk)) },
-            )?;
+            let new = NewClone { labels, ..NewClone::named(name_of(disk)) };
+            match admin.create_clone(&disk.exact_name(), Some(&snapshot), &new) {
+                Ok(clone) => made.push(clone),
+                // The runner may have replaced the point before the set was whole.
+                Err(problem) => return made.iter().try_for_each(|it| self.purge(it)).and(Err(problem)),
+            }
         }
         Ok(())
     }

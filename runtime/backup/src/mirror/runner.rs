@@ -1,6 +1,6 @@
 //! `paddock mirror run`. One thread looks for work and reports, and others do the work, each for one group at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,11 +22,15 @@ const RETRY_PAUSES: u32 = 4;
 
 /// What the service remembers of its groups, by their ids.
 #[derive(Default)]
-struct Work {
+struct Work<'a> {
     /// Each with whether it is getting its first copy.
     busy: BTreeMap<u64, bool>,
     /// When each failed, and why. The same reason is not logged twice in a row.
     failed: BTreeMap<u64, (Instant, Problem)>,
+    /// Those that wait their turn for a first copy, as the last survey found them.
+    waiting: VecDeque<(Group<'a>, Task)>,
+    /// Those that a worker has had since the present survey began. The survey may be older than what was done to them.
+    touched: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +40,20 @@ enum Task {
     /// While a group waits its turn for a first copy, a promotion must know that it is missing.
     Claim,
     End,
+}
+
+impl<'a> Work<'a> {
+    fn begin_survey(&mut self) {
+        self.touched = self.busy.keys().copied().collect();
+    }
+
+    fn next_first_copy(&mut self) -> Option<(Group<'a>, Task)> {
+        let place = self.waiting.iter().position(|(group, _)| !self.busy.contains_key(&group.id))?;
+        let (group, task) = self.waiting.remove(place)?;
+        self.busy.insert(group.id, true);
+        self.touched.insert(group.id);
+        Some((group, task))
+    }
 }
 
 impl Mirrors<'_> {
@@ -65,33 +83,43 @@ impl Mirrors<'_> {
             for _ in 0..WORKERS {
                 scope.spawn(|| {
                     loop {
-                        let (group, task) = { lock(&jobs).recv() }.expect("the queue lasts for ever");
-                        self.work_on(group, task, &work);
+                        let mut job = Some({ lock(&jobs).recv() }.expect("the queue lasts for ever"));
+                        while let Some((group, task)) = job {
+                            job = self.work_on(group, task, &work);
+                        }
                     }
                 });
             }
             let (mut reported, mut trouble) = (None::<Instant>, None);
             loop {
-                // The survey may be older than what a worker has done to its group meanwhile.
-                let (began, was_busy) = (Instant::now(), lock(&work).busy.clone());
+                let began = Instant::now();
+                lock(&work).begin_survey();
                 let outcome = self.own_survey().and_then(|Survey { groups, emptied, store }| {
                     store?;
                     let stretch = stretch(&groups, self.backups.config.shard.count());
                     let all = groups.iter().map(|it| (it, false)).chain(emptied.iter().map(|it| (it, true)));
-                    for (group, is_emptied) in all.filter(|it| !was_busy.contains_key(&it.0.id)) {
+                    lock(&work).waiting.clear();
+                    for (group, is_emptied) in all {
                         let period = Duration::from_secs(group.policy.lag).mul_f64(stretch) / 2;
                         let mut work = lock(&work);
                         let rests = work.failed.get(&group.id).is_some_and(|it| it.0.elapsed() < pause * RETRY_PAUSES);
+                        if rests || work.touched.contains(&group.id) {
+                            continue;
+                        }
                         let is_first = group.awaits_first_copy();
                         let must_wait = is_first && work.busy.values().filter(|&&it| it).count() >= MAX_FIRST_COPIES;
+                        let has_work = !is_emptied && self.has_work(group, period);
+                        if has_work && must_wait {
+                            work.waiting.push_back((group.clone(), Task::Serve(period)));
+                        }
                         let task = if is_emptied {
                             Some(Task::End)
-                        } else if !must_wait && self.has_work(group, period) {
+                        } else if has_work && !must_wait {
                             Some(Task::Serve(period))
                         } else {
                             group.lacks_claim().then_some(Task::Claim)
                         };
-                        if let Some(task) = task.filter(|_| !rests) {
+                        if let Some(task) = task {
                             work.busy.insert(group.id, is_first && matches!(task, Task::Serve(_)));
                             queue.send((group.clone(), task)).expect("the workers last for ever");
                         }
@@ -125,7 +153,8 @@ impl Mirrors<'_> {
         Ok(survey)
     }
 
-    fn work_on(&self, mut group: Group, task: Task, work: &Mutex<Work>) {
+    /// Returns the first copy that takes the place of this one.
+    fn work_on<'g>(&self, mut group: Group, task: Task, work: &Mutex<Work<'g>>) -> Option<(Group<'g>, Task)> {
         let outcome = match task {
             Task::Serve(period) => self.serve(&mut group, period),
             Task::Claim => self.claim(&mut group).map_err(|problem| group.explain("send", problem)),
@@ -139,7 +168,7 @@ impl Mirrors<'_> {
             }
             work.failed.insert(group.id, (Instant::now(), problem));
         }
-        work.busy.remove(&group.id);
+        if work.busy.remove(&group.id) == Some(true) { work.next_first_copy() } else { None }
     }
 
     fn follows(&self, group: &Group) -> bool {

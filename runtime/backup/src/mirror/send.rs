@@ -6,7 +6,6 @@ use std::time::Duration;
 use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
 
-use super::ending::is_end;
 use super::layout::{FINAL, Note, Part};
 use super::survey::Group;
 use super::{Mirrors, now_ms};
@@ -29,10 +28,12 @@ pub(super) struct Backlog {
 
 impl Group<'_> {
     /// Oldest first. One that a paused runner has taken after a later one is left out, since no diff leads from it to that.
-    fn points_on(&self, disk: &Disk) -> Vec<MirrorPoint> {
+    /// So is a snapshot that is named for a term which has yet to begin, since it would outrank every true point.
+    fn points_on(&self, disk: &Disk, term: u32) -> Vec<MirrorPoint> {
         let mut points = Vec::new();
         for (group, point) in disk.snapshots.iter().filter_map(|it| MirrorPoint::of_snapshot(&it.name)) {
-            if group == self.id && points.last() < Some(&point) && !self.is_premature(disk, point) {
+            let is_true = group == self.id && point.term <= term && !self.is_premature(disk, point);
+            if is_true && points.last() < Some(&point) {
                 points.push(point);
             }
         }
@@ -46,16 +47,36 @@ impl Group<'_> {
     }
 
     pub(super) fn backlog(&self) -> Backlog {
-        let of_disks = Vec::from_iter(self.members().iter().map(|disk| self.points_on(disk)));
+        let term = self.term();
+        let of_disks = Vec::from_iter(self.members().iter().map(|disk| self.points_on(disk, term)));
         let all = BTreeSet::from_iter(of_disks.concat());
         let acknowledged = self.acks().chain(self.point()).filter(|point| all.contains(point)).max();
-        // A disk lacks the points from before it joined. If it lacks a later one, somebody has removed that snapshot.
+        // A disk that lacks a point may have joined since, or somebody may have removed its snapshot. So such a point is not
+        // sent. If it is stored already, it has all the disks of its time, and later points build on it.
+        let is_stored = |point: &MirrorPoint| self.notes.iter().any(|it| self.own_point(it) == Some(*point));
         let is_whole = |point: &MirrorPoint| {
-            of_disks.iter().all(|own| own.contains(point) || own.first().is_none_or(|first| first > point))
+            let has_joined_since =
+                |own: &[MirrorPoint]| own.first().is_none_or(|first| first > point) && is_stored(point);
+            of_disks.iter().all(|own| own.contains(point) || has_joined_since(own))
         };
         let pending =
             all.iter().copied().filter(|&point| Some(point) > acknowledged).filter(is_whole).collect();
         Backlog { acknowledged, pending, newest: all.last().copied() }
+    }
+
+    fn own_point(&self, note: &Note) -> Option<MirrorPoint> {
+        match note {
+            Note::Point { site, point, .. } if site == self.site => Some(*point),
+            _ => None,
+        }
+    }
+
+    /// The point at which the standby waits for a name that no disk of the group has any more.
+    fn misnamed_point(&self, note: &Note) -> Option<MirrorPoint> {
+        match note {
+            Note::Wish { disk, point } if self.members().iter().all(|it| digest(&it.name) != *disk) => *point,
+            _ => None,
+        }
     }
 
     /// The pending points that the store lacks, each with the one before it.
@@ -83,33 +104,36 @@ impl Group<'_> {
             .and_then(|it| self.time_of(it))
             .is_some_and(|it| turn(it).is_some() && turn(it) == turn(now_ms()));
         let is_taking = members.iter().any(|disk| disk.pending_snapshot.is_some());
-        let least = newest.filter(|it| it.term == term).map_or(0, |it| it.number.saturating_add(1));
+        // The disks that had the newest point may have been replaced.
+        let known = self.acks().chain(newest).filter(|it| it.term == term).max();
+        let least = known.map_or(0, |it| it.number.saturating_add(1));
         (!is_served && !is_taking && pending.len() < MAX_UNACKNOWLEDGED)
             .then(|| MirrorPoint { term, number: now_ms().max(least).min(FINAL - 1) })
     }
 
-    /// Whether the other site could miss that this one has the group.
-    pub(super) fn lacks_claim(&self) -> bool {
-        self.side() != MirrorSide::Standby
-            && self.rival().is_none()
-            && (self.claims().all(|it| it.site != self.site) || self.notes.iter().any(is_end))
-    }
-
     pub(super) fn has_work_as_source(&self, period: Duration) -> bool {
-        self.lacks_claim() || !self.unsent().is_empty() || self.due_point(period).is_some()
+        self.lacks_claim()
+            || self.notes.iter().any(|it| self.misnamed_point(it).is_some())
+            || !self.unsent().is_empty()
+            || self.due_point(period).is_some()
     }
 }
 
 impl Mirrors<'_> {
     /// With a period of zero, a point is always due.
     pub(super) fn send(&self, group: &mut Group, period: Duration) -> Result<()> {
+        self.claim(group)?;
+        if group.side() == MirrorSide::Standby {
+            return Ok(());
+        }
         if let Some(rival) = group.rival() {
             return Err(Problem::new(Kind::Conflict, "mirror_split", "the other site has been promoted")
                 .because(format!("the cluster {} is the source in term {}", rival.site, rival.term))
                 .next("stop the VMs at the site that is to follow, and run paddock mirror rejoin there"));
         }
-        self.claim(group)?;
+        group.members().iter().try_for_each(check_has_lost_nothing)?;
         self.prune(group)?;
+        self.retract_misnamed(group)?;
         self.send_unsent(group)?;
         if let Some(point) = group.due_point(period) {
             self.take(group, point.snapshot(group.id))?;
@@ -118,9 +142,15 @@ impl Mirrors<'_> {
         Ok(())
     }
 
-    pub(super) fn claim(&self, group: &mut Group) -> Result<()> {
-        self.note(group, Note::Claim { site: self.site.clone(), term: group.term(), origin: group.point() })?;
-        self.delete_notes(group, is_end)
+    /// The standby applies points in order, so it would wait for ever at one that has a disk's former name.
+    fn retract_misnamed(&self, group: &mut Group) -> Result<()> {
+        let (wishes, points): (Vec<_>, Vec<_>) =
+            group.notes.iter().filter_map(|it| Some((it.clone(), group.misnamed_point(it)?))).unzip();
+        let Some(first) = points.into_iter().min() else { return Ok(()) };
+        let stale =
+            Vec::from_iter(group.notes.iter().filter(|it| group.own_point(it) >= Some(first)).cloned());
+        self.delete_notes(group, |it| stale.contains(it))?;
+        self.delete_notes(group, |it| wishes.contains(it))
     }
 
     /// Takes the snapshot of all members at one moment.
@@ -162,7 +192,10 @@ impl Mirrors<'_> {
                     disk,
                     snapshot,
                     base,
+                    group.time_of(point),
                 )?);
+                // A loss may have been accepted since the survey.
+                check_has_lost_nothing(&self.cluster.admin().disk(&disk.exact_name())?)?;
                 granted.extend(wishes.into_iter().last());
             }
             let note = Note::Point { site: self.site.clone(), point, previous, nonce: rand::random() };
@@ -178,12 +211,13 @@ impl Mirrors<'_> {
         disk: &Disk,
         snapshot: &Snapshot,
         base: Option<&Snapshot>,
+        taken_ms: Option<u64>,
     ) -> Result<Part> {
         let store = |base: Option<&Snapshot>| {
             let folder = new_folder();
             let manifest =
                 self.backups.store_snapshot(self.cluster, &folder, disk, snapshot, base.map(|it| (it, None)));
-            manifest.map(|manifest| Part { folder, is_full: base.is_none(), manifest })
+            manifest.map(|manifest| Part { folder, is_full: base.is_none(), manifest, taken_ms })
         };
         // A full copy is dear, so only a refusal that comes twice is put down to the base.
         let is_refused = |outcome: &Result<Part>| {
@@ -227,14 +261,24 @@ impl Mirrors<'_> {
     }
 
     pub(super) fn prune_store(&self, group: &mut Group, acknowledged: MirrorPoint) -> Result<()> {
-        let term = group.term();
         self.delete_notes(group, |note| match note {
-            Note::Claim { site, term: earlier, .. } => *site == self.site && *earlier < term,
             Note::Point { site, point, .. } => *site == self.site && *point <= acknowledged,
             Note::Ack(point) => *point < acknowledged,
-            Note::End { .. } => false,
+            Note::Claim { .. } | Note::End { .. } => false,
             Note::Wish { point, .. } => point.is_some_and(|point| point <= acknowledged),
         })?;
         self.delete_data(group, |point| point <= acknowledged)
     }
+}
+
+/// The standby may have the last copy of what the disk has lost, and the next point would replace that.
+pub(super) fn check_has_lost_nothing(disk: &Disk) -> Result<()> {
+    if !disk.may_have_lost_data {
+        return Ok(());
+    }
+    let name = &disk.name;
+    Err(Problem::new(Kind::Unsafe, "may_have_lost_data", format!("{name} may have lost data that its standby still has"))
+        .next(format!(
+            "get that with paddock mirror rehearse at the other site, and then run paddock disk acknowledge-loss {name} here"
+        )))
 }

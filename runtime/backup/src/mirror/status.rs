@@ -1,6 +1,7 @@
 //! How far each standby is behind. As for backups, the runner tells the cluster until when none will lag.
 
 use paddock_admin_types::{BackupReport, MirrorSide};
+use paddock_membership::MirrorPoint;
 use serde::Serialize;
 
 use super::layout::FINAL;
@@ -59,12 +60,13 @@ impl Mirrors<'_> {
         let (time, members) = (point.and_then(|it| group.time_of(it)), group.members());
         // A last point has all there is, until some site begins a later term.
         let term = group.term();
-        let newest_term = if is_standby { group.peer().map(|it| it.term) } else { Some(term) };
-        let is_last =
-            point.is_some_and(|it| it.number == FINAL && newest_term.is_none_or(|term| it.term >= term));
-        let lag = time
-            .filter(|_| state != GroupState::Ended)
-            .map(|time| if is_last { 0 } else { now_ms().saturating_sub(time) });
+        let is_last = if is_standby {
+            group.has_all_writes()
+        } else {
+            point == Some(MirrorPoint { term, number: FINAL })
+        };
+        let age = if is_last { Some(0) } else { time.map(|time| now_ms().saturating_sub(time)) };
+        let lag = age.filter(|_| state != GroupState::Ended);
         let (mut disks, mut left_out) = (Vec::new(), Vec::new());
         for disk in &group.disks {
             if members.iter().any(|it| it.id == disk.id) {

@@ -34,14 +34,6 @@ pub(super) struct Group<'a> {
     pub(super) claimed_name: Option<String>,
 }
 
-/// What another site has said of itself.
-#[derive(Clone)]
-pub(super) struct Claim {
-    pub(super) site: String,
-    pub(super) term: u32,
-    pub(super) origin: Option<MirrorPoint>,
-}
-
 fn id_of(mirror: &str, group: &str) -> u64 {
     (digest_number(mirror) << NAME_BITS) | (digest_number(group) >> (u64::BITS - NAME_BITS))
 }
@@ -54,6 +46,8 @@ pub(super) fn is_of_mirror(id: u64, mirror: &str) -> bool {
 fn group_of(mirror: &str, policy: &Mirror, disk: &Disk) -> Option<u64> {
     match disk.mirror.as_ref().filter(|mark| mark.side != MirrorSide::Source) {
         _ if disk.unfinished.as_ref().is_some_and(|it| it.command != "apply") => None,
+        // A clone has its project's label, which may be the one that selects the mirror's disks.
+        None if super::rehearse::rehearsed_group(disk).is_some() => None,
         Some(mark) => u64::from_str_radix(&mark.group, 16).ok().filter(|&id| is_of_mirror(id, mirror)),
         None => Some(id_of(mirror, &policy.group_of(disk))),
     }
@@ -139,11 +133,13 @@ impl Mirrors<'_> {
         let disks = group.policy.disks(self.cluster)?.into_iter();
         group.disks =
             disks.filter(|disk| group_of(group.mirror, group.policy, disk) == Some(group.id)).collect();
-        if !group.notes.is_empty() {
-            let mut notes = Vec::new();
-            self.list_notes(&group.folder(), |_, note| notes.push(note))?;
-            group.notes = notes;
-        }
+        if group.notes.is_empty() { Ok(()) } else { self.list_notes_again(group) }
+    }
+
+    pub(super) fn list_notes_again(&self, group: &mut Group) -> Result<()> {
+        let mut notes = Vec::new();
+        self.list_notes(&group.folder(), |_, note| notes.push(note))?;
+        group.notes = notes;
         Ok(())
     }
 
@@ -154,7 +150,7 @@ impl Mirrors<'_> {
         for group in survey.groups.extract_if(.., |it| choice.group.is_none() && it.has_ended()) {
             self.remark(format!(
                 "{0} is left out, since its source has no disk of it any more; --group {0} means its old copy",
-                group.name()
+                shell_words::quote(&group.name())
             ));
         }
         if survey.groups.is_empty() {
@@ -168,18 +164,34 @@ impl Mirrors<'_> {
         Ok(survey)
     }
 
-    /// Gives the disks their mark in one event, and then has the group show them as they are.
+    /// Gives the disks their mark in one event, and then has the group show them as they are. The site has the point.
     pub(super) fn mark(
         &self,
         group: &mut Group,
         disks: &[Disk],
-        (term, side): (u32, MirrorSide),
+        stand: (u32, MirrorSide),
         point: Option<MirrorPoint>,
     ) -> Result<()> {
+        let taken_ms = point.and_then(|it| group.time_of(it));
+        self.mark_with_time(group, disks, stand, (point, taken_ms))
+    }
+
+    pub(super) fn mark_with_time(
+        &self,
+        group: &mut Group,
+        disks: &[Disk],
+        (term, side): (u32, MirrorSide),
+        (point, taken_ms): (Option<MirrorPoint>, Option<u64>),
+    ) -> Result<()> {
         let mark = group.new_mark(term, side, point, disks.len());
-        self.cluster
-            .admin()
-            .set_mirror_mark(&NewMirrorMark { disks: disks.iter().map(Disk::exact_name).collect(), mark })?;
+        let new = NewMirrorMark { disks: disks.iter().map(Disk::exact_name).collect(), mark, taken_ms };
+        match self.cluster.admin().set_mirror_mark(&new) {
+            // A node of release 0.4.0 does not know the field. This can go once no upgrade may begin at that release.
+            Err(problem) if problem.code == "bad_request" => {
+                self.cluster.admin().set_mirror_mark(&NewMirrorMark { taken_ms: None, ..new })?;
+            }
+            outcome => outcome?,
+        }
         self.refresh(group, disks)
     }
 
@@ -260,32 +272,6 @@ impl Group<'_> {
         self.disks.iter().find(|it| side_of(it) == MirrorSide::Source && self.side() != MirrorSide::Source)
     }
 
-    /// The site's own claims count, since every disk that had a mark may have been replaced. A new group with the name of one
-    /// that has ended at the other site begins the next term.
-    pub(super) fn term(&self) -> u32 {
-        let claimed = self.claims().filter(|it| it.site == self.site).map(|it| it.term);
-        let is_peers = |&term: &u32| self.peer().is_some_and(|peer| peer.term == term);
-        let ended = self.ended_term().filter(|_| self.side() == MirrorSide::Source).filter(is_peers);
-        claimed.chain(self.mark().map(|mark| mark.term)).chain(ended.map(|it| it + 1)).fold(1, u32::max)
-    }
-
-    pub(super) fn claims(&self) -> impl Iterator<Item = Claim> {
-        self.notes.iter().filter_map(|note| match note.clone() {
-            Note::Claim { site, term, origin } => Some(Claim { site, term, origin }),
-            _ => None,
-        })
-    }
-
-    /// The latest claim of any other site.
-    pub(super) fn peer(&self) -> Option<Claim> {
-        self.claims().filter(|it| it.site != self.site).max_by_key(|it| (it.term, it.origin))
-    }
-
-    /// The claim of a site that has been promoted although this one is no standby.
-    pub(super) fn rival(&self) -> Option<Claim> {
-        self.peer().filter(|peer| self.side() != MirrorSide::Standby && peer.term >= self.term())
-    }
-
     pub(super) fn awaits_first_copy(&self) -> bool {
         let is_stored = self.notes.iter().any(|note| matches!(note, Note::Point { .. } | Note::Ack(_)));
         self.point().is_none() && (self.side() == MirrorSide::Standby || !is_stored)
@@ -300,10 +286,20 @@ impl Group<'_> {
         disk.snapshots.iter().find(|it| it.name == name)
     }
 
-    /// In milliseconds since 1970. A point's number is its source's time, unless that has ever been ahead.
+    /// When the source took the point, in milliseconds since 1970.
+    ///
+    /// A point's number is that time, except for a last point, and after the source's clock has been ahead. This site's
+    /// snapshot then dates a point of its own. It does not date one of the other site, which may have been long on its way.
     pub(super) fn time_of(&self, point: MirrorPoint) -> Option<u64> {
         let created =
             self.disks.iter().filter_map(|disk| Some(self.snapshot_at(disk, point)?.created)).min()?;
-        Some(point.number.min(created.saturating_mul(1000).saturating_add(999)))
+        let latest = created.saturating_mul(1000).saturating_add(999);
+        if self.point() != Some(point) {
+            return Some(point.number.min(latest));
+        }
+        let mut marked = self.disks.iter().filter(|disk| disk.mirror.as_ref() == self.mark());
+        let stated = marked.find_map(|disk| disk.mirror_taken_ms).unwrap_or(point.number);
+        // The two sites' clocks may differ by as much as the lag.
+        (stated.saturating_sub(latest) <= self.policy.lag * 1000).then_some(stated.min(latest))
     }
 }

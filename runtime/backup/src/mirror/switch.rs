@@ -1,4 +1,4 @@
-//! `paddock mirror demote`, `promote` and `rejoin`. Each finds from the marks what is left to do, so it may be repeated.
+//! `paddock mirror demote` and `rejoin`, and what all operators' commands share. Each finds from the marks what is left to do, so it may be repeated.
 
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -6,7 +6,7 @@ use std::{io, thread};
 use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
 
-use super::layout::FINAL;
+use super::send::check_has_lost_nothing;
 use super::survey::{Group, Survey, side_of};
 use super::{Choice, GroupStatus, Mirrors, WORKERS, now_ms};
 use crate::{Result, in_parallel, summarise};
@@ -16,7 +16,16 @@ const RUNNER_PATIENCE: Duration = Duration::from_secs(5);
 /// One attempt can outlast that patience.
 const LEAST_ATTEMPTS: u32 = 4;
 /// The codes of failures that no runner causes.
-const LASTING: [&str; 5] = ["store", "mirror_split", "mirror_differs", "no_point", "disk_exists"];
+const LASTING: [&str; 8] = [
+    "store",
+    "no_store",
+    "may_have_lost_data",
+    "mirror_split",
+    "mirror_differs",
+    "no_point",
+    "disk_exists",
+    "rehearsal_exists",
+];
 /// A VM that has just been stopped may still count as its disk's client.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -36,6 +45,14 @@ impl Mirrors<'_> {
                     .because("it has joined the group while the group's other disks admit no guest here")
                     .next("remove its label; or first promote those disks here, or remove them if they are old copies"));
             }
+            check_can_be_closed(group)?;
+            if group.side() != MirrorSide::Standby {
+                group.members().iter().try_for_each(check_has_lost_nothing)?;
+            }
+            if group.side() == MirrorSide::Demoted && group.has_begun_promotion() && group.rival().is_none() {
+                return Err(Problem::new(Kind::Conflict, "called_off", "its move has been called off in part")
+                    .next("run paddock mirror promote here, and then demote it again"));
+            }
             if group.lacks_claim() {
                 self.claim(group)?;
             }
@@ -49,44 +66,6 @@ impl Mirrors<'_> {
             // The service may be sending the same points, and removing their bases.
             self.again_on_conflict(group, |group| self.send(group, Duration::ZERO))
         })
-    }
-
-    /// Opens the groups to guests. Without `force`, none is opened unless all have everything that was written.
-    pub fn promote(&self, choice: Choice, force: bool) -> Result<Vec<GroupStatus>> {
-        let Survey { groups, store, .. } = self.chosen(choice)?;
-        let tolerate = |outcome: Result<()>| match outcome {
-            Err(problem) if force => {
-                self.remark(format!("going on, although {problem}"));
-                Ok(())
-            }
-            outcome => outcome,
-        };
-        let check = |group: &Group| if force { Ok(()) } else { self.check_nothing_is_lost(group) };
-        if groups.iter().any(|group| group.side() != MirrorSide::Source) {
-            tolerate(store.clone())?;
-        }
-        let groups = self.for_each("promote", groups, |group| {
-            if group.side() != MirrorSide::Source && store.is_ok() {
-                tolerate(self.take_what_is_stored(group))?;
-            }
-            check(group)
-        })?;
-        let is_missing = |it: &Group| it.side() == MirrorSide::Standby && it.point().is_none();
-        let (missing, groups): (Vec<_>, Vec<_>) = groups.into_iter().partition(is_missing);
-        let promoted = self.finish("promote", groups, |group| {
-            // An attempt may have failed because the group has lost a disk since it was checked.
-            self.again_on_conflict(group, |group| check(group).and_then(|()| self.open_to_guests(group)))?;
-            // Otherwise the runner does that, once it can.
-            if store.is_ok() { tolerate(self.claim(group)) } else { Ok(()) }
-        });
-        let missed = self.for_each("promote", missing, |group| Err(never_arrived(group)));
-        let promoted = promoted?;
-        match missed {
-            Err(problem) if !promoted.is_empty() => {
-                Err(problem.because("all other groups have been promoted"))
-            }
-            missed => missed.map(|_| promoted),
-        }
     }
 
     /// Makes groups that have lost to the other site its standbys, at the newest point that both have.
@@ -201,89 +180,8 @@ impl Mirrors<'_> {
             return Ok(());
         }
         let (members, term) = (group.members(), group.term());
-        for disk in &members {
-            for Snapshot { name, .. } in &disk.snapshots {
-                if MirrorPoint::of_snapshot(name)
-                    .is_some_and(|(id, point)| id == group.id && group.is_premature(disk, point))
-                {
-                    let name = format!("{}@{name}", disk.name);
-                    let message = format!("{name} would pass for the group's last point");
-                    return Err(Problem::new(Kind::Conflict, "snapshot_exists", message)
-                        .next(format!("paddock disk remove {name}")));
-                }
-            }
-        }
+        check_can_be_closed(group)?;
         self.mark(group, &members, (term, MirrorSide::Demoted), group.point())
-    }
-
-    /// The service may be applying the same points. If it has stopped in the middle of one, that is undone.
-    fn take_what_is_stored(&self, group: &mut Group) -> Result<()> {
-        if group.side() == MirrorSide::Demoted && group.handed_over_in().is_none() {
-            return Ok(());
-        }
-        let catch_up = |group: &mut Group| {
-            if group.side() == MirrorSide::Source { Ok(()) } else { self.catch_up(group) }
-        };
-        let outcome = self.again_on_conflict(group, catch_up);
-        if outcome.as_ref().is_err_and(|problem| problem.kind == Kind::Conflict) {
-            for disk in &group.disks {
-                if let Some(unfinished) =
-                    disk.unfinished.as_ref().filter(|_| side_of(disk) == MirrorSide::Standby)
-                {
-                    _ = self.cluster.admin().abandon_apply(&disk.exact_name(), unfinished.copy);
-                }
-            }
-            return self.again_on_conflict(group, catch_up);
-        }
-        outcome
-    }
-
-    fn check_nothing_is_lost(&self, group: &Group) -> Result<()> {
-        let peer_term = group.peer().map_or(0, |peer| peer.term);
-        let cause = match (group.side(), group.point()) {
-            (MirrorSide::Source, _) => return Ok(()),
-            (MirrorSide::Demoted, _) if group.rival().is_none() => return Ok(()),
-            (MirrorSide::Demoted, _) => "the other site has been promoted since this one was demoted",
-            (_, Some(point)) if point.number == FINAL && point.term >= peer_term => {
-                if group.mark().is_some_and(|mark| mark.disks == group.members().len()) {
-                    return Ok(());
-                }
-                "one of its disks has been removed here, or has lost its label"
-            }
-            _ if group.has_ended() => "its source has no disk of it any more, so this is an old copy",
-            _ if group.disks.is_empty() => "the other site has it, and this one has none of its disks",
-            _ => "the source has not been demoted, or its last point has not arrived",
-        };
-        Err(Problem::new(Kind::Unsafe, "not_demoted", "writes could be lost")
-            .because(cause)
-            .next("run paddock mirror demote at the source; if that site is lost, add --force"))
-    }
-
-    fn open_to_guests(&self, group: &mut Group) -> Result<()> {
-        let (side, members) = (group.side(), group.members());
-        if side == MirrorSide::Source {
-            return Ok(());
-        }
-        if side == MirrorSide::Standby && group.point().is_none() {
-            return Err(no_point());
-        }
-        if let Some(mark) = group.mark().filter(|mark| mark.disks != members.len()) {
-            self.remark(format!("{} has only {} of its {} disks", group.name(), members.len(), mark.disks));
-        }
-        let term = group.term().max(group.peer().map_or(0, |peer| peer.term)) + 1;
-        let as_of = self
-            .status_of(group)
-            .as_of
-            .filter(|_| side == MirrorSide::Standby && self.check_nothing_is_lost(group).is_err());
-        self.mark(group, &members, (term, MirrorSide::Source), group.point())?;
-        if let Some(time) = as_of {
-            self.remark(format!(
-                "{} lacks whatever the other site has written since {}",
-                group.name(),
-                crate::restore::date(time)
-            ));
-        }
-        Ok(())
     }
 
     /// Repeats a step that a runner may have got in the way of, for as long as the group gets further. A runner can take a
@@ -327,7 +225,7 @@ impl Mirrors<'_> {
         outcomes.into_iter().collect()
     }
 
-    fn finish(
+    pub(super) fn finish(
         &self,
         verb: &str,
         groups: Vec<Group>,
@@ -337,15 +235,18 @@ impl Mirrors<'_> {
     }
 }
 
-fn never_arrived(group: &Group) -> Problem {
-    no_point().next(format!(
-        "paddock disk clone gets at any disk that has arrived; if the source is gone for good, remove those disks, \
-         and the store's folder {}",
-        group.folder()
-    ))
-}
-
-pub(super) fn no_point() -> Problem {
-    Problem::new(Kind::NotFound, "no_point", "this site has no whole point of it")
-        .next("wait for its first copy; paddock disk clone gets at what has arrived")
+fn check_can_be_closed(group: &Group) -> Result<()> {
+    for disk in &group.members() {
+        for Snapshot { name, .. } in &disk.snapshots {
+            if MirrorPoint::of_snapshot(name)
+                .is_some_and(|(id, point)| id == group.id && group.is_premature(disk, point))
+            {
+                let name = format!("{}@{name}", disk.name);
+                let message = format!("{name} would pass for the group's last point");
+                return Err(Problem::new(Kind::Conflict, "snapshot_exists", message)
+                    .next(format!("paddock disk remove {name}")));
+            }
+        }
+    }
+    Ok(())
 }

@@ -188,7 +188,6 @@ impl Store {
     }
 
     /// `None` only if the store itself says that it has no such object.
-    #[allow(dead_code, reason = "its first callers follow")]
     pub(crate) fn find(&self, name: &str, most_bytes: usize) -> Result<Option<Bytes>> {
         match self.runtime.block_on(self.remote.read(name, None, most_bytes)) {
             Err(Failure::Absent) => Ok(None),

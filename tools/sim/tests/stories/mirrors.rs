@@ -17,7 +17,7 @@ fn point(number: u64) -> String {
 
 fn mark(cluster: &mut Cluster, blocks: &[Block], term: u32, side: MirrorSide, number: u64) {
     let point = Some(MirrorPoint { term: 1, number });
-    let mark = MirrorMark { group: GROUP, term, side, point, disks: blocks.len() };
+    let mark = MirrorMark { group: GROUP, term, side, point, disks: blocks.len(), taken_ms: None };
     order(cluster, Command::SetMirrorMark { disks: blocks.iter().map(|it| it.disk).collect(), mark });
 }
 

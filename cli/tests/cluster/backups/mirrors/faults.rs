@@ -1,9 +1,13 @@
 //! Runners and commands that are killed or paused before each of their calls to the store and to the gateway.
 
-use super::{Counter, group, link_by_s3, moment_of, rehearsed_moment, sync};
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use super::{Counter, admits_a_guest, group, link_by_s3, moment_of, rehearsed_moment, sync};
 use crate::backups::executioner::Executioner;
 use crate::nbd::small_cluster;
-use crate::rig::{Rig, until};
+use crate::rig::{Background, Rig, until};
 
 /// A command whose connections to its gateway count as calls.
 fn watched(rig: &Rig, executioner: &Executioner, line: &str) -> std::process::Command {
@@ -119,23 +123,79 @@ fn a_runner_that_is_paused_at_any_step_across_a_promotion_changes_nothing_and_th
 #[test]
 fn a_promotion_during_which_the_group_loses_a_disk_is_refused() {
     let (a, b) = (small_cluster(1), small_cluster(1));
-    let (_server, executioner) = link_by_s3([&a, &b], "");
+    let (server, executioner) = link_by_s3([&a, &b], "");
     Counter::at(&a, 0).count(5);
     a.run("mirror demote dr");
     b.run("mirror run --once");
 
     for calls in 0.. {
-        let promotion = executioner.pauses(&mut b.command("mirror promote dr"), calls).unwrap();
-        if group(&b).state == "source" {
+        let Some(promotion) = executioner.pauses(&mut b.command("mirror promote dr"), calls) else {
+            assert!(calls > 4, "only {calls} calls were seen");
             break;
-        }
+        };
         finish(&b, "disk remove log --with-snapshots --yes");
         promotion.resume();
         assert!(!promotion.finish().success(), "after {calls} calls");
         assert_eq!(group(&b).state, "standby");
         b.run("trash restore log");
+        // The next promotion would otherwise go on from this one's claim, and make fewer calls.
+        let script = "rclone delete s3:backups/dr/_mirrors --include 'claim.*'; paddock mirror demote dr";
+        crate::rig::succeed(&mut server.bash(&a, script));
     }
 
+    assert_eq!(moment_of(&b, ""), 5);
+}
+
+#[test]
+fn only_one_site_opens_a_demoted_group_although_either_s_promotion_is_paused_at_any_step() {
+    let sites = [small_cluster(1), small_cluster(1)];
+    let (_server, executioner) = link_by_s3([&sites[0], &sites[1]], "");
+    let (mut source, mut standby) = (&sites[0], &sites[1]);
+    let mut last = 0;
+    for calls_move_off in [false, true] {
+        for calls in 0.. {
+            last = Counter::at(source, last).count(1);
+            source.run("mirror demote dr");
+            standby.run("mirror run --once");
+            let (slow, quick) = if calls_move_off { (source, standby) } else { (standby, source) };
+            let paused = executioner.pauses(&mut slow.command("mirror promote dr"), calls);
+            let was_paused = paused.is_some();
+
+            quick.attempt("mirror promote dr");
+            if let Some(paused) = paused {
+                paused.resume();
+                paused.finish();
+            }
+
+            assert_ne!(admits_a_guest(source), admits_a_guest(standby), "after {calls} calls");
+            if admits_a_guest(standby) {
+                (source, standby) = (standby, source);
+            }
+            assert_eq!(moment_of(source, ""), last, "after {calls} calls");
+            sync(source, standby);
+            if !was_paused {
+                assert!(calls > 4, "only {calls} calls were seen");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_forced_promotion_gets_the_stored_points_although_the_store_fails_for_a_while() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    sync(&a, &b);
+    Counter::at(&a, 0).count(5);
+    a.run("mirror run --once");
+    executioner.cut(Some("GET /"));
+
+    let promotion = Background::spawn(b.command("mirror promote dr --force").stdout(Stdio::null()));
+    // The store fails for longer than other commands wait.
+    thread::sleep(Duration::from_secs(12));
+    executioner.cut(None);
+
+    assert!(promotion.finish().success());
     assert_eq!(moment_of(&b, ""), 5);
 }
 

@@ -2,7 +2,9 @@
 
 mod endings;
 mod faults;
+mod names;
 mod surprises;
+mod terms;
 
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -32,6 +34,7 @@ struct Group {
     state: String,
     term: u32,
     disks: Vec<String>,
+    as_of: Option<u64>,
     lagging: bool,
 }
 

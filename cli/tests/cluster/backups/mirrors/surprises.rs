@@ -2,13 +2,14 @@
 
 use std::fs;
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::CopyId;
 
 use super::{Counter, admits_a_guest, group, link, moment_of, place_of, rehearsed_moment, sync};
 use crate::backups::points::{objects, refused};
 use crate::backups::{MIB, bash, contents};
 use crate::nbd::small_cluster;
-use crate::rig::{Rig, succeed, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 /// The store is the folder `store` of the source.
 pub(super) fn sites() -> (Rig, Rig) {
@@ -18,7 +19,7 @@ pub(super) fn sites() -> (Rig, Rig) {
 }
 
 /// The standby asks for what it lacks in one round, and gets it in the next.
-fn heal(source: &Rig, standby: &Rig) {
+pub(super) fn heal(source: &Rig, standby: &Rig) {
     source.run("mirror run --once");
     standby.attempt("mirror run --once");
     sync(source, standby);
@@ -251,6 +252,109 @@ fn a_rehearsal_says_that_its_clones_are_old_and_spares_one_that_was_renamed() {
 
     assert!(contents(&b, "kept") == contents(&a, "log") && b.admin().disk("data-rehearsal").is_err());
     assert!(again.contains("earlier point"), "{again}");
+}
+
+#[test]
+fn a_standby_keeps_a_write_that_its_source_has_lost_until_the_loss_is_acknowledged() {
+    let (a, b) = sites();
+    let dev = |words: &str| a.run(&format!("dev {words} --dir {}", a.dir().display()));
+    dev("add --nodes 3 --pool slow");
+    shell(&a, "paddock wait; paddock disk create vm 1M --pool slow --label mirror=dr");
+    a.client("vm").write(0, b"monday.").unwrap();
+    dev("stop n6");
+    a.client("vm").write(0, b"tuesday").unwrap();
+    sync(&a, &b);
+    for words in ["kill n4 n5", "wipe n4 n5", "start n4 n5 n6"] {
+        dev(words);
+    }
+    until("the loss is accepted", || a.attempt("accept-loss --yes").status.success());
+    a.run("wait");
+
+    refused(&a, "mirror run --once", "may_have_lost_data");
+    refused(&a, "mirror demote dr", "may_have_lost_data");
+
+    shell(&b, "paddock mirror run --once; paddock mirror rehearse dr");
+    a.run("disk acknowledge-loss vm");
+    heal(&a, &b);
+    assert_eq!(&contents(&b, "vm-rehearsal")[..7], b"tuesday");
+}
+
+#[test]
+fn a_source_shows_the_lag_of_its_standby_although_a_third_site_follows() {
+    let ((a, b), c) = (sites(), small_cluster(1));
+    sync(&a, &b);
+    let (store, key) = (a.dir().join("store"), a.dir().join("mirror.key"));
+    c.attempt(&format!("mirror follow dr --store {} --key {}", store.display(), key.display()));
+    until("the standby's point is older than the next", || {
+        group(&b).as_of < Some(std::time::UNIX_EPOCH.elapsed().unwrap().as_secs())
+    });
+
+    for rig in [&a, &c, &a, &c] {
+        rig.attempt("mirror run --once");
+    }
+
+    let (stated, real) = (group(&a).as_of, group(&b).as_of);
+    expect_failure("the third site counts", || assert!(stated <= real, "the third site counts"));
+}
+
+#[test]
+fn a_second_rehearsal_deletes_no_clone_of_the_first() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    b.run("mirror rehearse dr");
+    b.client("data-rehearsal").write(0, &[7; 512]).unwrap();
+    a.run("disk create more 1M --label mirror=dr --label vm=db");
+    sync(&a, &b);
+
+    refused(&b, "mirror rehearse dr", "rehearsal_exists");
+
+    assert_eq!(contents(&b, "data-rehearsal")[..512], [7; 512]);
+}
+
+#[test]
+fn no_point_is_sent_without_a_disk_that_has_lost_its_snapshots() {
+    let (a, b) = sites();
+    Counter::at(&a, 0).count(5);
+    a.run("mirror run --once");
+    let point = a.admin().disk("log").unwrap().snapshots.remove(0).name;
+    shell(&a, &format!("rm store/_mirrors/dr/state/*/point.*; paddock disk remove log@{point} --yes"));
+
+    a.run("mirror run --once");
+
+    assert_eq!(objects(&a, "/point.").len(), 1);
+    b.run("mirror promote dr --force");
+    assert_eq!(moment_of(&b, ""), 5);
+}
+
+#[test]
+fn a_standby_s_limits_hold_only_once_it_is_promoted() {
+    let (a, b) = sites();
+    a.run("disk limit data --operations 1");
+    sync(&a, &b);
+    a.run("disk limit data --none");
+    let mut guest = a.client("data");
+    for block in (0..512).step_by(2) {
+        guest.write(block * 4096, &[7; 4096]).unwrap();
+    }
+    a.run("mirror run --once");
+
+    // At the limit, this would take over four minutes.
+    let mut runner = Background::spawn(&mut b.command("mirror run --once"));
+    until("the diff is applied", || !runner.is_running());
+
+    assert!(runner.finish().success());
+}
+
+#[test]
+fn a_first_copy_that_ends_makes_room_for_the_next_at_once() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    link([&a, &b], "--lag 1h", a.dir().join("store").to_str().unwrap(), bash);
+    shell(&a, "for n in $(seq 99); do paddock disk create vm-$n 1M --label mirror=dr; done");
+
+    let _service = super::service(&a);
+
+    // Six for each survey would take nearly three minutes.
+    until("all are being sent", || a.admin().disks().unwrap().iter().all(|it| !it.snapshots.is_empty()));
 }
 
 #[test]
