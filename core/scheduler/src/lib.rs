@@ -117,7 +117,7 @@ impl<T> Scheduler<T> {
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
             let mut rate_limiter = self.closed.remove(export).unwrap_or_default();
             if let Some(limits) = limits {
-                rate_limiter.set(limits);
+                rate_limiter.set(now, limits);
             }
             FlowId(self.flows.insert(Flow::new(export.clone(), rate_limiter)))
         });
@@ -145,7 +145,7 @@ impl<T> Scheduler<T> {
     /// Takes in the disks' current limits.
     pub fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Option<Limits>) {
         for (key, flow) in &mut self.flows {
-            if limits_of(&flow.export).is_some_and(|limits| flow.rate_limiter.set(limits)) {
+            if limits_of(&flow.export).is_some_and(|limits| flow.rate_limiter.set(now, limits)) {
                 self.timers.insert((now, FlowId(key)));
             }
         }

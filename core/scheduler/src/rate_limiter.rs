@@ -20,6 +20,8 @@ pub(super) struct RateLimiter {
     no_ops: Bucket,
     /// The time for which requests were told to wait, and the end of the last such wait.
     held: (Duration, Time),
+    /// The longest burst that any of its limits have had.
+    longest_burst: Duration,
 }
 
 /// A token bucket, kept as the moment up to which its tokens are spent.
@@ -33,10 +35,6 @@ struct Bucket {
 }
 
 impl RateLimiter {
-    fn new(limits: Limits) -> Self {
-        Self { limits, ..Self::default() }
-    }
-
     /// Pays for one request, or says when to ask again.
     pub(super) fn pass(&mut self, now: Time, bytes: u32) -> Result<(), Time> {
         let ready_at = self.operations.ready_at().max(self.bytes.ready_at());
@@ -70,9 +68,10 @@ impl RateLimiter {
         std::mem::replace(&mut self.held.0, ahead).saturating_sub(ahead)
     }
 
-    /// Whether all the buckets are full, so that the rate limiter is as good as a new one.
+    /// Whether the rate limiter is as good as a new one. A short burst must not make it so, or a disk that is closed
+    /// under that and opened under a long one would get a new allowance each time.
     pub(super) fn is_full(&self, now: Time) -> bool {
-        let full = Bucket::full_until(now, self.burst());
+        let full = Bucket::full_until(now, self.longest_burst);
         [&self.operations, &self.bytes, &self.no_ops].iter().all(|bucket| bucket.spent_until <= Some(full))
     }
 
@@ -80,14 +79,20 @@ impl RateLimiter {
         self.limits.burst.max(MIN_BURST)
     }
 
-    /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.
-    /// Returns whether the limits are new.
-    pub(super) fn set(&mut self, limits: Limits) -> bool {
-        let is_new = limits != self.limits;
-        if is_new {
-            *self = Self::new(limits);
+    /// The disk keeps the allowance that it has saved or overdrawn, so no series of changes takes it past the highest
+    /// of its limits. Returns whether the limits are new.
+    pub(super) fn set(&mut self, now: Time, limits: Limits) -> bool {
+        let (earlier, burst) = (self.limits, self.burst());
+        if limits == earlier {
+            return false;
         }
-        is_new
+        for bucket in [&mut self.operations, &mut self.no_ops] {
+            bucket.change_rate(now, burst, earlier.operations_per_second, limits.operations_per_second);
+        }
+        self.bytes.change_rate(now, burst, earlier.bytes_per_second, limits.bytes_per_second);
+        (self.limits, self.held) = (limits, Default::default());
+        self.longest_burst = self.longest_burst.max(self.burst());
+        true
     }
 }
 
@@ -99,6 +104,15 @@ impl Bucket {
     /// A bucket that is spent only until this moment is full.
     fn full_until(now: Time, burst: Duration) -> i128 {
         i128::from(now.as_micros()) * 1000 - burst.as_nanos().cast_signed()
+    }
+
+    /// Keeps its tokens, which are worth another time at the new rate. A bucket that had no rate starts full.
+    fn change_rate(&mut self, now: Time, burst: Duration, from: Option<NonZeroU64>, to: Option<NonZeroU64>) {
+        let (full, now) = (Self::full_until(now, burst), Self::full_until(now, Duration::ZERO));
+        let saved = now - self.spent_until.unwrap_or(full).max(full);
+        self.spent_until = from.zip(to).map(|(from, to)| {
+            now.saturating_sub(saved.saturating_mul(from.get().into()) / i128::from(to.get()))
+        });
     }
 
     fn spend(&mut self, now: Time, amount: u32, per_second: Option<NonZeroU64>, burst: Duration) {
@@ -124,20 +138,64 @@ mod tests {
     #[test]
     fn a_disk_spends_what_it_saved_and_then_runs_at_its_rate() {
         let mut rate_limiter = RateLimiter::default();
-        rate_limiter.set(Limits {
-            operations_per_second: NonZeroU64::new(200),
-            burst: Duration::from_secs(5),
-            ..Limits::default()
-        });
+        rate_limiter.set(
+            Time::ZERO,
+            Limits {
+                operations_per_second: NonZeroU64::new(200),
+                burst: Duration::from_secs(5),
+                ..Limits::default()
+            },
+        );
         assert_eq!(rates(&mut rate_limiter, 0..3, 4096), [1200, 200, 200]);
         assert_eq!(rates(&mut rate_limiter, 5..7, 4096), [600, 200], "two seconds were saved");
         assert_eq!(rates(&mut rate_limiter, 100..102, 4096), [1200, 200], "no more than the burst is saved");
     }
 
+    fn operations(per_second: u64, burst_seconds: u64) -> Limits {
+        let (operations_per_second, burst) =
+            (NonZeroU64::new(per_second), Duration::from_secs(burst_seconds));
+        Limits { operations_per_second, burst, ..Limits::default() }
+    }
+
+    #[test]
+    fn no_series_of_limits_lets_more_start_than_the_highest_would() {
+        for lower in [operations(49, 10), operations(1, 10), operations(50, 0)] {
+            let (mut rate_limiter, mut started) = (RateLimiter::default(), 0);
+            for second in 0..20 {
+                let now = Time::from_micros(second * 1_000_000);
+                rate_limiter.set(now, lower);
+                rate_limiter.set(now, operations(50, 10));
+                started += rates(&mut rate_limiter, second..second + 1, 4096)[0];
+            }
+            assert!((1000..=1501).contains(&started), "{started} have started beside {lower:?}");
+        }
+    }
+
+    #[test]
+    fn a_short_burst_does_not_make_a_spent_allowance_pass_for_full() {
+        let mut rate_limiter = RateLimiter::default();
+        rate_limiter.set(Time::ZERO, operations(50, 10));
+        rates(&mut rate_limiter, 0..1, 4096);
+        rate_limiter.set(Time::from_micros(1_000_000), operations(50, 0));
+        assert_eq!([2, 12].map(|it| rate_limiter.is_full(Time::from_micros(it * 1_000_000))), [false, true]);
+    }
+
+    #[test]
+    fn raising_a_tiny_limit_frees_the_disk_at_once() {
+        let mut rate_limiter = RateLimiter::default();
+        let bytes =
+            |per_second| Limits { bytes_per_second: NonZeroU64::new(per_second), ..Limits::default() };
+        rate_limiter.set(Time::ZERO, bytes(1));
+        assert_eq!(rates(&mut rate_limiter, 0..1, 1 << 20), [1]);
+        rate_limiter.set(Time::from_micros(1_000_000), bytes(100 << 20));
+        assert_eq!(rates(&mut rate_limiter, 1..2, 1 << 20), [100]);
+    }
+
     #[test]
     fn a_request_larger_than_the_burst_starts_and_is_paid_off_afterwards() {
         let mut rate_limiter = RateLimiter::default();
-        rate_limiter.set(Limits { bytes_per_second: NonZeroU64::new(1 << 20), ..Limits::default() });
+        rate_limiter
+            .set(Time::ZERO, Limits { bytes_per_second: NonZeroU64::new(1 << 20), ..Limits::default() });
         assert_eq!(rates(&mut rate_limiter, 0..6, 3 << 20), [1, 0, 1, 0, 0, 1]);
     }
 }
