@@ -159,29 +159,3 @@ pub(super) fn exports_of<'a, V>(
 ) -> impl Iterator<Item = (&'a String, &'a V)> {
     map.get_key_value(disk).into_iter().chain(map.range(format!("{disk}@")..format!("{disk}A")))
 }
-
-#[cfg(test)]
-mod tests {
-    use paddock_catalogue::{Key, KeyState};
-    use paddock_known_issue::expect_failure;
-    use paddock_topology::Session;
-
-    use super::*;
-
-    /// The learner's limit. One part of an excerpt cannot be split between messages.
-    const MAX_MESSAGE_BYTES: usize = 2 << 20;
-
-    #[test]
-    fn the_keys_of_sixty_thousand_clients_that_have_lost_one_export_fit_into_messages() {
-        let (host, since, session) = (GatewayId::of("backup"), Position(1 << 20), Some(Session(u64::MAX)));
-        let keys = (0..60_000_u128).map(|client| Key::named(client.to_le_bytes()));
-        let lost =
-            keys.map(|key| Revocation { key, host, state: KeyState::Revoked, since, session, disk: None });
-        let owners = Owners { revocations: OrdMap::unit("web".into(), lost.collect()), ..Owners::default() };
-
-        let sizes = RevokedKeys::under(&owners, "web").map(|part| postcard::to_stdvec(&part).unwrap().len());
-        let largest = sizes.max().unwrap();
-
-        expect_failure("too large", || assert!(largest < MAX_MESSAGE_BYTES, "a part is too large"));
-    }
-}

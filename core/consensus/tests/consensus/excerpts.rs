@@ -7,8 +7,8 @@ use paddock_known_issue::expect_failure;
 use paddock_learner::log::LogId;
 use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Request, Statement};
 use paddock_membership::{
-    Command, Cutter, Entry, Event, ExportStatus, GatewayProcess, Key, KeyReport, KeyStep, NewDisk,
-    OwnerEvent, Proposal, ProposalId, Session, State, Step, Subject,
+    Command, Cutter, Entry, Event, ExportStatus, GatewayProcess, Key, KeyReport, KeyStep, NewDisk, NewToken,
+    OwnerEvent, Proposal, ProposalId, Role, Session, State, Step, Subject,
 };
 use paddock_types::{GatewayId, Peer, Position};
 
@@ -290,6 +290,66 @@ fn a_large_excerpt_is_cut_in_steps_and_comes_whole() {
         .tell(gateway, |process, now| subjects.iter().for_each(|it| process.control.hold(now, it.clone())));
     (100..110).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
     cluster.wait(LEASE, "it has all", |cluster| state(cluster, gateway).disks().count() == 110);
+}
+
+/// Orders commands that depend on nothing, many in an entry.
+fn order_in_bulk(cluster: &mut Cluster, commands: impl Iterator<Item = Command>) {
+    for some in Vec::from_iter(commands).chunks(500) {
+        let seen = cluster.newest.position();
+        let mut events = Vec::from_iter(some.iter().map(|it| Event::command(it.clone(), seen)));
+        let last = events.pop().unwrap();
+        cluster
+            .tell(0, |process, now| events.into_iter().for_each(|it| _ = process.control.propose(now, it)));
+        cluster.order(0, last, seconds(1)).unwrap();
+    }
+}
+
+#[test]
+fn a_gateway_follows_although_one_disk_s_tokens_outgrow_a_message_and_one_more_sends_few_bytes() {
+    let (mut cluster, gateway) = with_disks(1, Tuning::default());
+    let (host, disk) =
+        (GatewayId::of(&cluster.hosts[gateway].name), cluster.newest.disk_named("d0").unwrap().id);
+    let token = |number: u32| {
+        let mut random = [0; 12];
+        random[..4].copy_from_slice(&number.to_le_bytes());
+        let (snapshot, label) = (Some(format!("s{}", number % 128)), format!("{number:0256}"));
+        Command::CreateToken {
+            disk,
+            token: Box::new(NewToken { snapshot, host, role: Role::Reader, label, random }),
+        }
+    };
+    cluster.kill([gateway]);
+    for number in 0..128 {
+        order_in_bulk(&mut cluster, [Command::Snapshot { disk, name: format!("s{number}") }].into_iter());
+    }
+    order_in_bulk(&mut cluster, (1..8000).map(token));
+    let has_tokens = |cluster: &Cluster, count| {
+        cluster.process(gateway).control.view().is_some_and(|view| view.tokens_at(host).count() == count)
+    };
+
+    cluster.start([gateway]);
+    cluster.wait(LEASE, "it has all", |cluster| has_tokens(cluster, 7999));
+    cluster.run_for(LEASE);
+    let sent = bytes_sent(&mut cluster, |cluster| {
+        order_in_bulk(cluster, [token(0)].into_iter());
+        cluster.wait(LEASE, "it has the last", |cluster| has_tokens(cluster, 8000));
+    });
+
+    assert!(sent < 1 << 20, "{sent} bytes were sent for one token");
+}
+
+#[test]
+fn a_gateway_follows_although_the_revocations_outgrow_a_message() {
+    let (mut cluster, gateway) = with_disks(0, Tuning::default());
+    cluster.kill([gateway]);
+    let revoke = |number| Command::RevokeAll { subject: format!("admin/{number:0128}"), clock: 1 };
+    order_in_bulk(&mut cluster, (0..8000).map(revoke));
+
+    cluster.start([gateway]);
+
+    cluster.wait(LEASE, "it has all", |cluster| {
+        cluster.process(gateway).control.view().is_some_and(|view| view.revoked().count() == 8000)
+    });
 }
 
 /// Whether a gateway gets its excerpt, if it starts on a host whose clients have so many disks.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use paddock_catalogue::Ownership;
 use paddock_topology::Settings;
-use paddock_types::{NodeId, Position, encoding};
+use paddock_types::{NodeId, Position};
 
 use super::part::{Named, Part, Parts};
 use super::{Coverage, Subject};
@@ -40,10 +40,10 @@ impl Assembly {
         state.topology_mut().position = position;
         // Two disks may share a slot, so every old record must be gone before a new one comes.
         for (_, bytes) in self.parts.iter().filter(|(id, _)| !parts.contains_key(id)) {
-            state.take_out(encoding::decode(bytes)?);
+            state.take_out(Part::decode(bytes, &self.parts)?);
         }
         for (_, bytes) in parts.iter().filter(|(id, _)| !self.parts.contains_key(id)) {
-            state.put_in(encoding::decode(bytes)?);
+            state.put_in(Part::decode(bytes, &parts)?);
         }
         Some(Self { state, parts })
     }
@@ -110,6 +110,7 @@ impl State {
             }
             Part::RevokedKeys(keys) => keys.put_in(&mut access.owners),
             Part::Trust(host, projects) => _ = access.trust.insert(host, projects),
+            Part::Pieces(_) | Part::Piece(_) => {}
         }
     }
 
@@ -147,6 +148,7 @@ impl State {
             Part::RevokedKeys(keys) => keys.take_out(&mut access.owners),
             Part::StateDigests(_) => access.state_digests.clear(),
             Part::Trust(host, _) => _ = access.trust.remove(&host),
+            Part::Pieces(_) | Part::Piece(_) => {}
         }
     }
 }

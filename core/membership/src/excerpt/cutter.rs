@@ -57,13 +57,16 @@ struct HostParts {
     gathered: Option<(Parts, PartId)>,
 }
 
+/// Parts, with the pieces of the large ones.
+type Encoded = Vec<(PartId, Bytes)>;
+
 struct NameParts {
-    named: Vec<(PartId, Bytes)>,
+    named: Encoded,
     origins: BTreeSet<DiskId>,
     mentioned: BTreeSet<GatewayId>,
     slots: Vec<SlotId>,
     /// The part with those slots, and their home drives. `None` once one has changed.
-    seats: Option<((PartId, Bytes), Vec<DriveId>)>,
+    seats: Option<(Encoded, Vec<DriveId>)>,
 }
 
 impl Cut<'_> {
@@ -77,7 +80,7 @@ impl Cutter {
         let mut cutter = Self {
             state: state.clone(),
             running_processes: state.running_processes(),
-            members: encode(&Part::members(state)),
+            members: encode(state, &Part::members(state)),
             revocations: revocations_in(state),
             common: Parts::new(),
             catalogue: None,
@@ -95,7 +98,7 @@ impl Cutter {
         }
         let earlier = mem::replace(&mut self.state, state.clone());
         if !state.members.is_same_as(&earlier.members) {
-            self.members = encode(&Part::members(state));
+            self.members = encode(state, &Part::members(state));
         }
         if !state.credentials.revokes_the_same_as(&earlier.credentials) {
             self.revocations = revocations_in(state);
@@ -165,11 +168,16 @@ impl Cutter {
             }
             if subjects.contains(&Subject::Catalogue) {
                 let catalogue = self.catalogue.get_or_insert_with(|| {
-                    Part::catalogue(state).iter().map(|part| encode_counting(part, &mut overhead)).collect()
+                    Part::catalogue(state)
+                        .iter()
+                        .flat_map(|part| encode_counting(state, part, &mut overhead))
+                        .collect()
                 });
                 own.nameless.extend(catalogue.clone());
             }
         }
+        // The slots have a limit of their own. Otherwise one large name that keeps changing would use up every call.
+        overhead += mem::take(&mut work);
         let cut = own.gather(state, &mut work).map(|(own, own_total)| {
             let total = PartId::sum(self.common.keys().copied().chain([*own_total]));
             Cut { common: &self.common, own, total }
@@ -183,7 +191,7 @@ impl Cutter {
 
     fn gather_common(&mut self) {
         self.common.clone_from(&self.members);
-        self.common.extend([Part::cluster(&self.state, self.running_processes).encode()]);
+        self.common.extend(Part::cluster(&self.state, self.running_processes).encode(&self.state));
         self.common.extend(self.revocations.clone());
     }
 }
@@ -224,10 +232,12 @@ impl HostParts {
                 }
                 let part = Part::Slots(slots.iter().filter_map(|&it| state.slots.record(it)).collect());
                 let homes = slots.iter().filter_map(|&it| state.replicas_of(it)).flatten();
-                *seats = Some((encode_counting(&part, work), homes.collect()));
+                *seats = Some((encode_counting(state, &part, work), homes.collect()));
             }
-            let named =
-                self.names.values().flat_map(|it| it.named.iter().chain(it.seats.iter().map(|it| &it.0)));
+            let named = self
+                .names
+                .values()
+                .flat_map(|it| it.named.iter().chain(it.seats.iter().flat_map(|it| &it.0)));
             let parts = Parts::from_iter(named.cloned().chain(self.nameless.clone()));
             let total = PartId::sum(parts.keys().copied());
             self.gathered = Some((parts, total));
@@ -279,9 +289,9 @@ impl HostParts {
                 .collect(),
             subjects,
         };
-        self.nameless = [encode_counting(&part, work)].into();
+        self.nameless = encode_counting(state, &part, work).into_iter().collect();
         if let Some(projects) = state.trust.get(&host) {
-            self.nameless.extend([encode_counting(&Part::Trust(host, projects.clone()), work)]);
+            self.nameless.extend(encode_counting(state, &Part::Trust(host, projects.clone()), work));
         }
     }
 }
@@ -291,48 +301,48 @@ impl NameParts {
         let named = Named::of(state, name, host);
         let slots = named.disk.as_ref().map(|disk| disk.slots()).unwrap_or_default();
         let (origins, mut mentioned) = (named.origins(state), named.hosts());
-        let mut named = vec![encode_counting(&Part::Name(named), work)];
+        let mut named = encode_counting(state, &Part::Name(named), work);
         if let Some(disk) = state.disk_named(name)
             && let Some(floors) = state.floors.get(&disk.id)
         {
-            named.push(encode_counting(&Part::Floors(disk.id, floors.clone()), work));
+            named.extend(encode_counting(state, &Part::Floors(disk.id, floors.clone()), work));
         }
         if let Some(disk) = state.disk_named(name)
             && let Some(hosts) = state.lost_guests(disk.id)
         {
             mentioned.extend(hosts);
-            named.push(encode_counting(&Part::LostGuests(disk.id, hosts.clone()), work));
+            named.extend(encode_counting(state, &Part::LostGuests(disk.id, hosts.clone()), work));
         }
         for (export, hosts) in state.lost_names_of(name) {
             mentioned.extend(hosts);
-            named.push(encode_counting(&Part::LostName(export.clone(), hosts.clone()), work));
+            named.extend(encode_counting(state, &Part::LostName(export.clone(), hosts.clone()), work));
         }
         if let Some(disk) = state.disk_named(name)
             && let Some(bounds) = state.bounds.get(&disk.id)
         {
-            named.push(encode_counting(&Part::Bounds(disk.id, bounds.clone()), work));
+            named.extend(encode_counting(state, &Part::Bounds(disk.id, bounds.clone()), work));
         }
         for keys in RevokedKeys::under(&state.owners, name) {
             mentioned.extend(keys.hosts());
-            named.push(encode_counting(&Part::RevokedKeys(keys), work));
+            named.extend(encode_counting(state, &Part::RevokedKeys(keys), work));
         }
         Self { named, origins, mentioned, slots, seats: None }
     }
 }
 
-fn encode_counting(part: &Part, work: &mut usize) -> (PartId, Bytes) {
-    let encoded = part.encode();
-    *work += WORK_PER_ITEM + encoded.1.len();
+fn encode_counting(state: &State, part: &Part, work: &mut usize) -> Encoded {
+    let encoded = part.encode(state);
+    *work += encoded.iter().map(|(_, bytes)| WORK_PER_ITEM + bytes.len()).sum::<usize>();
     encoded
 }
 
-fn encode(parts: &[Part]) -> Parts {
-    parts.iter().map(Part::encode).collect()
+fn encode(state: &State, parts: &[Part]) -> Parts {
+    parts.iter().flat_map(|part| part.encode(state)).collect()
 }
 
 fn revocations_in(state: &State) -> Parts {
     let digests = Some(state.state_digests.clone()).filter(|it| !it.is_empty());
     let mut parts = vec![Part::Revocations(state.credentials.revocations())];
     parts.extend(digests.map(Part::StateDigests));
-    encode(&parts)
+    encode(state, &parts)
 }

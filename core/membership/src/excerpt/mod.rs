@@ -9,7 +9,7 @@
 //! - every disk that shows through a clone among those.
 //!
 //! An excerpt travels as a set of *parts*, each named by a hash of its bytes. So any node can tell which parts a
-//! gateway lacks, without knowing where the others came from.
+//! gateway lacks, without knowing where the others came from. A large part travels as pieces, which are parts too.
 //!
 //! | Module | What it does |
 //! | --- | --- |

@@ -5,11 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fastcdc::v2020::{Chunk, FastCDC};
 use imbl::{OrdMap, OrdSet};
 use paddock_access::{Credentials, HostKeys, NameKeys, RevokedKeys, StateDigests};
 use paddock_catalogue::{Access, Bound, Disk, LayerRecord, LoggedFloors};
+use paddock_state_base::{Feature, Format};
 use paddock_topology::{Drive, EpochRecord, EraStart, GatewayMember, Member, Settings, SlotRecord};
-use paddock_types::{DiskId, GatewayId, NodeId};
+use paddock_types::{DiskId, GatewayId, NodeId, encoding};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,6 +19,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Subject;
 use crate::State;
 
+/// A large part travels in pieces, so that no part's size can keep an excerpt from its gateway.
+const PARTS_IN_PIECES: Feature = Feature::since(Format::FIFTH);
+const MAX_PIECE_BYTES: usize = 256 << 10;
 const MEMBERS_PER_PART: usize = 32;
 /// On average. The names themselves decide where a part ends, so a new disk changes only one.
 const NAMES_PER_PART: u64 = 512;
@@ -65,7 +70,7 @@ pub(super) enum Part {
     /// Those of one disk.
     Slots(Vec<SlotRecord>),
     Catalogue(Arc<[Box<str>]>),
-    /// Those of one export. A disk gathers such exports for as long as it lives, so together they could outgrow a message.
+    /// Those of one export. A disk gathers such exports for as long as it lives, and most never change again.
     RevokedKeys(RevokedKeys),
     /// The projects that trust the host, if any does.
     Trust(GatewayId, OrdSet<String>),
@@ -79,6 +84,9 @@ pub(super) enum Part {
     Bounds(DiskId, Vec<Bound>),
     /// The hosts at which a guest has lost an earlier export of this name, if there are any.
     LostName(String, OrdSet<GatewayId>),
+    /// Stands for a part that is too large for a message. Its encoding is that of these pieces, in this order.
+    Pieces(Vec<PartId>),
+    Piece(Bytes),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.
@@ -94,8 +102,35 @@ pub(super) struct Named {
 }
 
 impl Part {
-    pub(super) fn encode(&self) -> (PartId, Bytes) {
-        let bytes = paddock_types::encoding::encode(self);
+    /// The part, or its pieces and their list. The bytes decide where a piece ends, so a small change renews few pieces.
+    pub(super) fn encode(&self, state: &State) -> Vec<(PartId, Bytes)> {
+        let (id, bytes) = self.encode_whole();
+        if bytes.len() <= MAX_PIECE_BYTES || !state.has(PARTS_IN_PIECES) {
+            return vec![(id, bytes)];
+        }
+        let cuts = FastCDC::new(&bytes, MAX_PIECE_BYTES / 16, MAX_PIECE_BYTES / 4, MAX_PIECE_BYTES);
+        let piece = |cut: Chunk| Self::Piece(bytes.slice(cut.offset..cut.offset + cut.length)).encode_whole();
+        let mut all = Vec::from_iter(cuts.map(piece));
+        all.push(Self::Pieces(all.iter().map(|&(id, _)| id).collect()).encode_whole());
+        all
+    }
+
+    /// Joins a part that is in pieces, which must be among `all`.
+    pub(super) fn decode(bytes: &[u8], all: &Parts) -> Option<Self> {
+        let ids = match encoding::decode(bytes)? {
+            Self::Pieces(ids) => ids,
+            whole => return Some(whole),
+        };
+        let mut joined = Vec::new();
+        for id in &ids {
+            let Self::Piece(piece) = encoding::decode(all.get(id)?)? else { return None };
+            joined.extend_from_slice(&piece);
+        }
+        encoding::decode(&joined)
+    }
+
+    fn encode_whole(&self) -> (PartId, Bytes) {
+        let bytes = encoding::encode(self);
         (PartId::of(&bytes), bytes.into_boxed_slice().into())
     }
 
