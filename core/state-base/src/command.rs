@@ -70,7 +70,7 @@ pub enum Target<'a> {
 }
 
 /// A matter on which the later of two operators' decisions must not be undone by the earlier one, arriving late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Topic<'a> {
     /// Which node, drive, disk or host it concerns, if any.
     id: u64,

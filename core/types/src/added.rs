@@ -14,7 +14,7 @@
 use serde::ser::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::encoding::Buffer;
+use crate::encoding::{Buffer, LongestText};
 
 pub(crate) const DROP: u8 = 0;
 pub(crate) const KEEP: u8 = 1;
@@ -42,7 +42,10 @@ pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
     field: &T,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    if !is::<S::Error, postcard::Error>() || writes_to::<S, KEEP>() {
+    if !is::<S::Error, postcard::Error>()
+        || writes_to::<S, KEEP>()
+        || is::<S, &mut postcard::Serializer<LongestText>>()
+    {
         field.serialize(serializer)
     } else if writes_to::<S, DROP>() || *field == T::default() {
         // Postcard writes no byte for this.

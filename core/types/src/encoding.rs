@@ -86,6 +86,31 @@ pub fn for_digest_of_format_4(value: &impl Serialize) -> Vec<u8> {
     Buffer::<KEEP_FORMAT_4>(Vec::new()).with(value)
 }
 
+/// The length of the longest string in the value, or of its longest number if that is longer.
+pub fn longest_text(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, LongestText(0)).expect("counting cannot fail")
+}
+
+/// Postcard hands each string over in one call.
+pub(crate) struct LongestText(usize);
+
+impl Flavor for LongestText {
+    type Output = usize;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.max(bytes.len());
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.0)
+    }
+}
+
 /// Postcard's output. Its type tells an added field what to do.
 pub(crate) struct Buffer<const ADDED: u8>(Vec<u8>);
 

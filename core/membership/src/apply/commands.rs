@@ -5,6 +5,8 @@
 //! repeated it elsewhere or given up. So it names the position that its caller saw, and is refused if what it
 //! acts on has changed since in a way that the caller would have cared about.
 
+use std::collections::BTreeSet;
+
 use paddock_catalogue::Disk;
 use paddock_state_base::{Answer, Lifetime, Outcome, Refusal, Rules, Target};
 use paddock_types::{DiskId, Position};
@@ -116,8 +118,8 @@ impl State {
         let Rules { terms, is_overtaken, .. } = command.rules();
         let mut disks = terms.target.disks().filter_map(|disk| self.disk(disk));
         let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
-        let voids_it =
-            |later: &Command| later.rules().terms.decides.iter().any(|it| terms.depends_on.contains(it));
+        let depends_on = BTreeSet::from_iter(&terms.depends_on);
+        let voids_it = |later: &Command| later.rules().terms.decides.iter().any(|it| depends_on.contains(it));
         // Commands that come in thousands depend on nothing. Each would otherwise be compared with all the others.
         disks.any(|disk| named_at(terms.target, disk) > seen)
             || is_overtaken.is_some_and(|check| check(self, seen))

@@ -1,5 +1,6 @@
 //! The handlers' access to the cluster: linearizable reads of its state, and commands that take effect once.
 
+use std::fmt::Display;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -267,6 +268,7 @@ impl Cluster {
             command.default_to_project(&project);
             super::mirrors::check_is_no_point(&command)?;
         }
+        command.check_bounds().map_err(too_large)?;
         // Only a command needs the position. The client of release 0.3.0 sends a key with every request, and reads too.
         if key.is_given && key.seen.is_none() {
             return Err(position_missing().into());
@@ -289,12 +291,7 @@ impl Cluster {
         // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
-            return Err(Problem::new(
-                Kind::Invalid,
-                "too_large",
-                "the command is too large for an entry of the log",
-            )
-            .into());
+            return Err(too_large("it does not fit an entry of the log").into());
         }
         self.dry_run(key.id, event.clone()).await;
         Ok(self.commit(key.id, event).await.ok_or_else(|| no_quorum().with_unknown_outcome())??)
@@ -460,6 +457,12 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let scope = parts.extensions.get::<Identity>().map(|caller| &caller.scope);
         Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query(), scope)))
     }
+}
+
+pub(super) fn too_large(cause: impl Display) -> Problem {
+    Problem::new(Kind::Invalid, "too_large", "the request is too large, and was not carried out")
+        .because(cause)
+        .next("shorten it, or send several smaller ones")
 }
 
 fn forgotten() -> Problem {

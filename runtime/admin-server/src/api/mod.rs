@@ -3,6 +3,7 @@
 //! The doc comment of each handler is its summary in that description.
 
 mod addresses;
+mod allowances;
 mod attachments;
 mod audit;
 mod backup_reports;
@@ -87,11 +88,13 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(error::explain_rejection));
     let last_count = Arc::<usage::LastCount>::default();
+    let mut allowances = allowances::Allowances::default();
     loop {
         // A node with no view had nothing to tell. Hanging up sends the client to the next node.
         let AdminConnection { stream, admin, opened_at: Some(opened_at) } = listener.accept().await else {
             continue;
         };
+        let Some(place) = allowances.admit(&admin.name) else { continue };
         let caller = caller_of(&admin);
         let cluster = Cluster {
             handle: handle.clone(),
@@ -106,12 +109,14 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
             .clone()
             .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
             .layer(middleware::from_fn_with_state(cluster.clone(), scopes::guard))
+            .layer(middleware::from_fn_with_state(place, allowances::guard))
             .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
             .with_state(cluster);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
         let mut http = http1::Builder::new();
         // One request for each connection, since only the handshake shows how old a request can be.
         http.keep_alive(false).timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        http.max_buf_size(allowances::MAX_HEAD_BYTES);
         let (connection, handle) = (http.serve_connection(TokioIo::new(stream), service), handle.clone());
         tokio::spawn(async move {
             let revoked = async {
