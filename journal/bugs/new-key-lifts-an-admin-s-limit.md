@@ -1,5 +1,7 @@
 # A new key lifted an admin's limit
 
+[A later cure](new-key-has-the-limit-of-the-first-credential.md) has replaced this one.
+
 ## How it showed
 
 An independent test of the operator's tools followed the guides for an expired credential and for a change of key, on a project's credential. Each made the tenant an admin without a limit.

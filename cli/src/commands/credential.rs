@@ -133,25 +133,23 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// Without either option an admin keeps its `earlier` limit, so that a new key gives a tenant no more power.
-    fn or_else(self, earlier: impl FnOnce() -> Outcome<Scope>) -> Outcome<Scope> {
+    /// These limits, and the others of the latest among the subject's `earlier` credentials, which come with their serials.
+    fn keeping(self, earlier: impl IntoIterator<Item = (u64, Scope)>) -> Scope {
         let given = Scope { read_only: self.read_only, project: self.project };
-        if given.is_limited() {
-            return Ok(given);
+        let (_, latest) = earlier.into_iter().max_by_key(|&(serial, _)| serial).unwrap_or_default();
+        let kept = given.clone().keeping(&latest);
+        if kept != given {
+            remark!("this admin keeps its limit: {kept}; for one without that limit, choose another name");
         }
-        let earlier = earlier()?;
-        if earlier.is_limited() {
-            remark!("this admin keeps its limit: {earlier}; for one without a limit, choose another name");
-        }
-        Ok(earlier)
+        kept
     }
 }
 
-/// The limit of the subject's latest credential that the cluster has seen.
-fn listed_limit(client: &Client, role: Role, name: Option<&str>) -> Outcome<Scope> {
-    let (Role::Admin, Some(name)) = (role, name) else { return Ok(Scope::default()) };
-    let listed = client.credentials()?.into_iter().find(|it| Role::from(it.role) == role && it.name == name);
-    Ok(listed.map(|it| Scope { read_only: it.read_only, project: it.project }).unwrap_or_default())
+/// The serial and limit of each credential of this admin that the cluster has seen.
+fn listed_limits(client: &Client, name: &str) -> Outcome<Vec<(u64, Scope)>> {
+    let listed = client.credentials()?.into_iter();
+    let own = listed.filter(|it| Role::from(it.role) == Role::Admin && it.name == name);
+    Ok(own.map(|it| (it.serial, Scope { read_only: it.read_only, project: it.project })).collect())
 }
 
 #[derive(clap::Args)]
@@ -197,8 +195,12 @@ impl TokenCommand {
         match self {
             Self::Create { role, name, expires, limits } => {
                 let client = context.client()?;
-                let Scope { read_only, project } =
-                    limits.or_else(|| listed_limit(&client, role, name.as_deref()))?;
+                // Before format 5, the nodes keep no limit by themselves.
+                let earlier = match (role, &name) {
+                    (Role::Admin, Some(name)) => listed_limits(&client, name)?,
+                    _ => Vec::new(),
+                };
+                let Scope { read_only, project } = limits.keeping(earlier);
                 let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
                 let token = client.create_token(&NewToken {
                     role: role.into(),
@@ -305,13 +307,15 @@ impl Command {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
                 let client = client_of(context, &authority);
                 let known = client.as_ref().and_then(|client| client.serials_for(&role.subject(&name)));
-                let scope = limits.or_else(|| match (Credential::load(&file), &client) {
-                    (Ok(old), _) if role == Role::Admin => Ok(old.identity().scope.clone()),
-                    (_, Some(client)) if role == Role::Admin && known.is_some() && has_quorum(client) => {
-                        listed_limit(client, role, Some(&name))
+                let mut earlier = match (role, &client) {
+                    (Role::Admin, Some(client)) if known.is_some() && has_quorum(client) => {
+                        listed_limits(client, &name)?
                     }
-                    _ => Ok(Scope::default()),
-                })?;
+                    _ => Vec::new(),
+                };
+                let replaced = Credential::load(&file).ok().filter(|_| role == Role::Admin);
+                earlier.extend(replaced.map(|old| (old.identity().serial.0, old.identity().scope.clone())));
+                let scope = limits.keeping(earlier);
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
                 let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));

@@ -10,6 +10,7 @@ use paddock_admin_types::{
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::Client;
+use paddock_membership::Format;
 use serde::de::DeserializeOwned;
 
 use crate::api::Api;
@@ -306,11 +307,51 @@ fn an_admin_keeps_its_limit_when_it_gets_a_new_key() {
     assert!(maker.wait().unwrap().success());
     assert!(is_limited(&mut issue("shop-script", &rig.dir().join("new.pem"))));
     assert!(is_limited(issue("shop-script", &own).env("PADDOCK_CONFIG", "/nonexistent")));
+    assert!(is_limited(issue("shop-script", &rig.dir().join("new.pem")).arg("--read-only")));
     assert!(!is_limited(&mut issue("operator", &rig.dir().join("operator.pem"))));
     let listed = rig.run("credential list");
     paddock_known_issue::expect_failure("own credential is listed", || {
         assert!(!listed.contains("authority"), "the command's own credential is listed");
     });
+}
+
+#[test]
+fn a_new_key_has_the_limit_of_the_latest_credential_through_the_command_and_the_api() {
+    let rig = Rig::with(&Options { nodes: 3, hold_format: Some(Format::FOURTH), ..rig::options() });
+    let projects_of_tokens =
+        || Vec::from_iter(rig.admin().tokens().unwrap().into_iter().map(|it| it.project));
+    Limited::join(&rig, "deploy", "");
+    fs::remove_dir_all(rig.dir().join("deploy")).unwrap();
+    Limited::join(&rig, "deploy", "--name deploy --project shop");
+
+    rig.run("token create --role admin --name deploy");
+    assert_eq!(projects_of_tokens().pop().unwrap().as_deref(), Some("shop"));
+
+    rig.let_the_format_rise();
+    let api = Api::new(&rig.dir().join("admin.pem"), rig.member("n1").address.parse().unwrap());
+    let (_, made) =
+        api.call("POST /tokens", &[], r#"{"role": "admin", "name": "deploy", "lasts_seconds": 60}"#);
+    let token: paddock_credentials::Token = made["token"].as_str().unwrap().parse().unwrap();
+    assert_eq!(token.invitation.scope.project.as_deref(), Some("shop"));
+}
+
+#[test]
+fn a_disk_that_is_made_if_absent_is_not_taken_from_a_project_and_oversized_requests_reach_no_log() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create db 16M");
+
+    assert_refused(rig.command("disk create db 16M --if-absent"), "disk_exists");
+    rig.run("disk create db 16M --if-absent --label project=shop");
+    shop.run("disk create db 16M --if-absent");
+
+    let removals = String::from_iter((0..65).map(|key| format!(" --remove k{key}")));
+    let pool = "x".repeat(2000);
+    shop.is_refused(
+        "too_large",
+        &[&format!("disk label db{removals}"), &format!("disk create web 1M --pool {pool}")],
+    );
+    assert!(!rig.run("audit").contains("web"));
 }
 
 #[test]

@@ -21,6 +21,10 @@ use crate::{AccessControl, ImportedCredentials, NODE_PREFIX};
 
 /// An admin's credential gives no right to a host's disks, so a gateway's host may have one under its own name.
 const ADMINS_SHARE_HOSTS_NAMES: Feature = Feature::since(Format::FOURTH);
+/// A token for a known name keeps the limits of that name's latest credential.
+const KEPT_LIMITS: Feature = Feature::since(Format::FIFTH);
+/// A gateway's hello names its credential, and ends those of the host that it replaces.
+pub const REPLACED_GATEWAYS: Feature = Feature::since(Format::FIFTH);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credentials {
@@ -61,6 +65,13 @@ pub struct JoinToken {
     pub expires: u64,
 }
 
+impl JoinToken {
+    /// The one subject that it admits, if it names one.
+    pub(crate) fn subject(&self) -> Option<String> {
+        self.name.as_ref().map(|name| format!("{}/{name}", self.role))
+    }
+}
+
 /// A request for a credential, with a token whose signature and expiry the issuing node has checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
@@ -91,12 +102,12 @@ impl Credentials {
         self.highest_serial = self.highest_serial.max(serial);
     }
 
-    pub fn make_join_token(&mut self, token: &JoinToken, clock: u64) {
+    pub fn make_join_token(&mut self, token: JoinToken, clock: u64) {
         let serial = self.draw_serial(clock);
-        self.join_tokens.insert(serial, token.clone());
-        if let Some(name) = &token.name {
-            self.subjects.entry(format!("{}/{name}", token.role)).or_default();
+        if let Some(subject) = token.subject() {
+            self.subjects.entry(subject).or_default();
         }
+        self.join_tokens.insert(serial, token);
     }
 
     pub(crate) fn join_token(&self, serial: u64) -> Option<&JoinToken> {
@@ -197,6 +208,16 @@ impl AccessControl {
 
     pub fn join_token(&self, serial: u64) -> Option<&JoinToken> {
         self.credentials.join_token(serial)
+    }
+
+    /// The token that is made if this one is asked for.
+    pub(crate) fn with_kept_limits(&self, token: &JoinToken) -> JoinToken {
+        let known = token.subject().and_then(|subject| self.credentials.subjects.get(&subject));
+        let mut token = token.clone();
+        if let Some((_, latest)) = known.and_then(OrdMap::get_max).filter(|_| self.has(KEPT_LIMITS)) {
+            token.scope = token.scope.keeping(latest);
+        }
+        token
     }
 
     /// Whether the subject is known to have had exactly this serial.

@@ -19,7 +19,7 @@ mod projects;
 
 pub use access_control::AccessControl;
 pub use apply::{Change, Scratch, commands};
-pub use credentials::{Caller, Credentials, EnrolledAs, Enrolment, JoinToken};
+pub use credentials::{Caller, Credentials, EnrolledAs, Enrolment, JoinToken, REPLACED_GATEWAYS};
 pub use import::{ImportedCredentials, ImportedKey};
 pub use log_readers::LogReader;
 pub use node_revocations::{NODE_PREFIX, RevocationDigest, StateDigests};

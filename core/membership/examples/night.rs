@@ -65,7 +65,7 @@ fn main() {
     );
     node.sample("a gateway's restart", |state, disk| {
         let name = state.gateway(disk.attachment.unwrap().gateway).unwrap().name.clone();
-        Event::GatewayHello { name, session: Session(disk.id.0 + 1) }
+        Event::GatewayHello { name, session: Session(disk.id.0 + 1), serial: None }
     });
     let cluster = &mut node.fleet.cluster;
     timed("  status, the first after a change of the placement", || cluster.health());

@@ -3,7 +3,8 @@
 mod cluster;
 
 use cluster::Cluster;
-use paddock_membership::{Caller, Command, EnrolledAs, Enrolment, Outcome, TokenRefusal};
+use paddock_membership::*;
+use paddock_types::Scope;
 
 const NOW: u64 = 1_000;
 const NEXT_YEAR: u64 = 1_000_000;
@@ -79,4 +80,67 @@ fn a_revocation_spares_only_credentials_whose_maker_had_heard_of_it_whatever_the
 
     assert!(cluster.state.check_caller(Some(&before)).is_err());
     assert_eq!(cluster.state.check_caller(Some(&ada(cluster.state.highest_serial()))), Ok(()));
+}
+
+impl Cluster {
+    /// Has the subject join with a token for its name. Returns the credential's serial and limit.
+    fn invite(&mut self, role: EnrolledAs, name: &str, scope: Scope) -> (u64, Scope) {
+        let word = format!("{role:?}").to_lowercase();
+        let (subject, name) = (format!("{word}/{name}"), name.to_owned());
+        let token =
+            Box::new(JoinToken { role: word, name: Some(name.clone()), scope, ..JoinToken::default() });
+        self.command(Command::MakeJoinToken { token, clock: NOW }).unwrap();
+        let serial = self.state.highest_serial();
+        let enrolment =
+            Enrolment { role, name, subject, serial, is_invited_by_name: true, replaces: Some(1) };
+        self.command(Command::Enrol(enrolment)).unwrap();
+        (serial, self.state.join_token(serial).unwrap().scope.clone())
+    }
+}
+
+#[test]
+fn a_token_for_an_admin_s_name_keeps_each_limit_of_the_latest_credential_that_it_does_not_name() {
+    let mut cluster = Cluster::new(3, 3);
+    let scope = |read_only, project: Option<&str>| Scope { read_only, project: project.map(String::from) };
+    for (asked, made) in [
+        (scope(false, None), scope(false, None)),
+        (scope(false, Some("shop")), scope(false, Some("shop"))),
+        (scope(false, None), scope(false, Some("shop"))),
+        (scope(false, Some("blog")), scope(false, Some("blog"))),
+        (scope(true, None), scope(true, Some("blog"))),
+        (scope(false, None), scope(true, Some("blog"))),
+    ] {
+        assert_eq!(cluster.invite(EnrolledAs::Admin, "ada", asked).1, made);
+    }
+}
+
+#[test]
+fn a_gateway_that_has_joined_under_a_used_name_shuts_its_predecessor_out_once_it_starts() {
+    let mut cluster = Cluster::new(3, 3);
+    let [old, new] = [(); 2].map(|()| cluster.invite(EnrolledAs::Gateway, "g1", Scope::default()).0);
+    let mut revoked_after_hello = |serial| {
+        let hello = Event::GatewayHello { name: "g1".into(), session: Session(serial), serial: Some(serial) };
+        cluster.order(hello).unwrap();
+        [old, new].map(|serial| cluster.state.is_revoked("gateway/g1", serial))
+    };
+
+    assert_eq!(revoked_after_hello(old), [false, false]);
+    assert_eq!(revoked_after_hello(NEXT_YEAR), [false, false], "nobody has that serial");
+    assert_eq!(revoked_after_hello(new), [true, false]);
+}
+
+#[test]
+fn no_disk_is_given_to_a_revoked_host_so_nothing_voids_its_forced_eviction() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (host, disk) = (cluster.hello("g1", 1).gateway, cluster.disk("d1").id);
+    cluster.command(Command::RevokeAll { subject: "gateway/g1".into(), clock: NOW }).unwrap();
+    let eviction = Event::command(Command::Evict { host, force: true }, cluster.state.position());
+
+    for command in
+        [Command::SetAccess { disk, access: Access::Only(host) }, Command::Migrate { disk, to: Some(host) }]
+    {
+        assert_eq!(cluster.command(command), Err(Refusal::HostRevoked { host: "g1".into() }));
+    }
+
+    assert_eq!(cluster.order(eviction), Ok(()));
 }

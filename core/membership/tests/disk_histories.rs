@@ -154,7 +154,7 @@ impl History {
             }
             23 => Event::SwitchOver(record.switch_over_request()?),
             _ if member.live && rng.bool() => Event::GatewayGone { gateway, since: member.since },
-            _ => Event::GatewayHello { name: host.into(), session: Session(rng.u64(..)) },
+            _ => Event::GatewayHello { name: host.into(), session: Session(rng.u64(..)), serial: None },
         })
     }
 

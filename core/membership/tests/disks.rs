@@ -118,7 +118,8 @@ fn a_switch_over_counts_only_for_its_own_migration_and_process() {
     assert_eq!(cluster.order(earlier), Err(Refusal::Stale));
     cluster.order(claim.clone()).unwrap();
     assert!(cluster.state.is_switching_over(cluster.disk("d1")));
-    cluster.order_all(vec![claim, Event::GatewayHello { name: "g1".into(), session: Session(2) }]);
+    cluster
+        .order_all(vec![claim, Event::GatewayHello { name: "g1".into(), session: Session(2), serial: None }]);
     assert!(!cluster.state.is_switching_over(cluster.disk("d1")));
 }
 

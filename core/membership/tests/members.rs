@@ -279,7 +279,7 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let settled = |cluster: &Cluster| cluster.health().is_settled(seconds(2));
     assert!(settled(&cluster));
-    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1), serial: None }).unwrap();
     assert!(!settled(&cluster));
     for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
         let report =
@@ -333,7 +333,7 @@ fn no_wait_ends_on_a_heartbeat_that_cannot_be_dated() {
 #[test]
 fn wait_needs_the_nodes_reports_from_after_a_hint_was_delivered() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1), serial: None }).unwrap();
     let heard = cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
     heard.report.gateway.last_hint_age = Some(seconds(2));
     for (age, expected) in [(3, false), (1, true)] {
@@ -361,7 +361,7 @@ fn wait_needs_the_nodes_reports_from_after_hints_were_lost_and_status_names_the_
 #[test]
 fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_name_with_hints() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1), serial: None }).unwrap();
     assert!(cluster.health().is_settled(2 * cluster.state.settings().lease));
 
     let heard = cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
@@ -409,7 +409,7 @@ fn listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_
 #[test]
 fn a_gateway_with_no_disk_is_overruled_once_every_node_has_compared_its_copies_during_the_wait() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1), serial: None }).unwrap();
     cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default().report.gateway.hints_owed = 1;
     let is_settled = |cluster: &Cluster, waited| {
         Health::after_waiting(&cluster.state, &cluster.reports, waited).is_settled(waited)

@@ -225,7 +225,7 @@ pub enum Refusal {
     )]
     FootprintOverQuota { project: String, quota: u64, needed: u64 },
     #[error(
-        "{host} cannot use a token, because its credential was revoked\n  \
+        "{host} cannot be given a disk, because its credential was revoked\n  \
          next:  give it a new credential, and start its gateway"
     )]
     HostRevoked { host: String },

@@ -17,6 +17,13 @@ impl Scope {
     pub fn is_limited(&self) -> bool {
         *self != Self::default()
     }
+
+    /// Adds each limit of an `earlier` credential that this does not name, so that a new key gives no more rights.
+    #[must_use]
+    pub fn keeping(self, earlier: &Self) -> Self {
+        let project = self.project.or_else(|| earlier.project.clone());
+        Self { read_only: self.read_only || earlier.read_only, project }
+    }
 }
 
 impl fmt::Display for Scope {

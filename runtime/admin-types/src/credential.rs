@@ -14,7 +14,8 @@ super::json! {
     pub struct NewToken {
         pub role: Role,
         /// The one name that may join with the token, even if that name is in use. If it is absent, any
-        /// number of hosts may join, each under an unused name.
+        /// number of hosts may join, each under an unused name. An admin of that name keeps each limit that
+        /// the request does not name.
         pub name: Option<String>,
         /// How long hosts can join with the token.
         pub lasts_seconds: u32,

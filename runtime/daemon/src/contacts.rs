@@ -72,7 +72,7 @@ mod tests {
     }
 
     fn hello(session: u64) -> Event {
-        Event::GatewayHello { name: "g1".to_owned(), session: Session(session) }
+        Event::GatewayHello { name: "g1".to_owned(), session: Session(session), serial: None }
     }
 
     fn apply(view: &mut View, event: Event) {

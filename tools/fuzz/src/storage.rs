@@ -106,7 +106,7 @@ impl Cluster {
         it.run_for(Duration::ZERO);
         for (index, name) in [ATTACKER, BYSTANDER].into_iter().enumerate() {
             let session = Session(it.next_number());
-            it.must_order(Event::GatewayHello { name: name.into(), session });
+            it.must_order(Event::GatewayHello { name: name.into(), session, serial: None });
             it.start_gateway(index, session);
         }
 

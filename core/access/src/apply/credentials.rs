@@ -5,7 +5,7 @@ use paddock_state_base::{Outcome, TokenRefusal, check_name};
 use paddock_topology::NodeCredentials;
 
 use super::Change;
-use crate::{EnrolledAs, Enrolment, NODE_PREFIX};
+use crate::{EnrolledAs, Enrolment, NODE_PREFIX, REPLACED_GATEWAYS};
 
 impl Change<'_> {
     pub(super) fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
@@ -23,6 +23,18 @@ impl Change<'_> {
             self.state.credentials.record(&enrolment.subject, replaced);
         }
         Ok(())
+    }
+
+    /// Revokes the earlier credentials of a gateway that has started with one from a token for its name. A host that
+    /// has only joined replaces nobody yet, so the old one serves until then.
+    pub fn supersede_gateway(&mut self, name: &str, serial: Option<u64>) {
+        let subject = format!("gateway/{name}");
+        if let Some(serial) = serial.filter(|_| self.state.has(REPLACED_GATEWAYS))
+            && self.state.has_had_serial(&subject, serial)
+            && self.state.join_token(serial).is_some_and(|token| token.name.is_some())
+        {
+            self.revoke(&subject, serial - 1);
+        }
     }
 
     pub(super) fn revoke_all(&mut self, subject: &str, clock: u64) {

@@ -86,7 +86,7 @@ fn a_gateway_has_events_ordered_no_faster_than_its_rate_however_many_voters_it_a
 fn a_gateway_cannot_say_hello_as_often_as_it_may_open_a_disk() {
     let mut cluster = Cluster::of(3, 3);
     let before = cluster.events_ordered();
-    let hello = |number| Event::GatewayHello { name: "thief".into(), session: Session(number) };
+    let hello = |number| Event::GatewayHello { name: "thief".into(), session: Session(number), serial: None };
     let hellos = (0..1000).map(|number| Proposal { id: ProposalId(number.into()), event: hello(number) });
 
     propose_as(&mut cluster, "thief", 0, hellos.collect());
@@ -113,7 +113,7 @@ fn a_gateway_s_credential_under_a_node_s_name_cannot_speak_for_that_node_s_own_g
     let gateway = GatewayId::of("n1");
     let before = cluster.newest.gateway(gateway).unwrap().clone();
     let gone = Event::GatewayGone { gateway, since: before.since };
-    let hello = Event::GatewayHello { name: "n1".into(), session: Session(1) };
+    let hello = Event::GatewayHello { name: "n1".into(), session: Session(1), serial: None };
 
     for (id, event) in [(1, gone), (2, hello)] {
         propose_as(&mut cluster, "n1", 0, vec![Proposal { id: ProposalId(id), event }]);

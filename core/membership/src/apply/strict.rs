@@ -1,13 +1,17 @@
 //! The checks that format 3 has added to commands about disks. Before format 4, an [`Event::Command`] lacks them,
 //! because a stored log must replay as it was first applied.
 
-use paddock_state_base::{Outcome, Refusal};
+use paddock_catalogue::Access;
+use paddock_state_base::{Feature, Format, Outcome, Refusal};
 use paddock_types::{DiskId, Position};
 
 use super::Change;
 use crate::format::BUILT_IN_RULES;
 use crate::outcomes::Product;
 use crate::{Command, Event, Provenance, State};
+
+/// No disk is attached or migrated to a host whose credentials are all revoked.
+const NO_DISKS_FOR_REVOKED_HOSTS: Feature = Feature::since(Format::FIFTH);
 
 /// Which checks a command needs.
 enum Checks {
@@ -62,6 +66,13 @@ impl Change<'_> {
         let project = from.caller.as_ref().and_then(|caller| caller.scope.project.as_deref());
         match *command {
             Command::CreateToken { ref token, .. } => before.check_host_is_not_revoked(token.host)?,
+            // Such a command would void a forced eviction that is on its way, and any project can repeat it.
+            Command::SetAccess { access: Access::Only(host), .. }
+            | Command::Migrate { to: Some(host), .. }
+                if before.has(NO_DISKS_FOR_REVOKED_HOSTS) =>
+            {
+                before.check_host_is_not_revoked(host)?;
+            }
             Command::LimitDisk { disk, .. } if project.is_some() => self.access().hold_to_ceiling(disk),
             Command::LimitDisk { disk, limits } => self.access().set_ceiling(disk, limits),
             // An operator's snapshot counts once only a clone keeps it, but that must not prevent its removal.

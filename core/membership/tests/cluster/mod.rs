@@ -286,7 +286,8 @@ impl Cluster {
     }
 
     pub fn hello(&mut self, name: &str, session: u64) -> GatewayProcess {
-        self.order(Event::GatewayHello { name: name.into(), session: Session(session) }).unwrap();
+        self.order(Event::GatewayHello { name: name.into(), session: Session(session), serial: None })
+            .unwrap();
         GatewayProcess { gateway: GatewayId::of(name), session: Session(session) }
     }
 

@@ -56,7 +56,7 @@ pub(super) async fn create_token(
     let token = Box::new(JoinToken {
         role: role.to_string(),
         name: request.name.clone(),
-        scope: scope.clone(),
+        scope,
         maker: (maker.name.clone(), maker.serial.0),
         expires: unix_time() + u64::from(request.lasts_seconds),
     });
@@ -67,6 +67,7 @@ pub(super) async fn create_token(
     let (serial, seconds) = (Serial(serial), first.expires);
     let maker = (Role::Admin.subject(&first.maker.0), Serial(first.maker.1));
     let expires = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+    let scope = first.scope.clone();
     let invitation = Invitation { role, name: request.name, serial, maker, expires, issuer, scope };
     Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires: seconds }))
 }

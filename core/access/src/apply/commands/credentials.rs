@@ -8,13 +8,15 @@ use super::Rules;
 use crate::{AccessControl, Enrolment, JoinToken};
 
 pub fn make_join_token(token: &JoinToken, clock: u64) -> Rules<'_> {
-    let words = |_: &AccessControl| {
+    let words = |state: &AccessControl| {
+        let token = state.with_kept_limits(token);
         let text =
             format!("token create --role {}{}", token.role, flag("--read-only", token.scope.read_only));
         let text = with_option(text, "--name", token.name.as_ref());
         with_option(text, "--project", token.scope.project.as_ref())
     };
     Rules::new(Format::ANY, words, move |change| {
+        let token = change.state.with_kept_limits(token);
         change.state.credentials.make_join_token(token, clock);
         Ok(())
     })
