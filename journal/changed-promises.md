@@ -138,3 +138,5 @@ These exceptions are new in the list, but describe faults that were found since,
 - V52: a VM that starts just as its node is removed.
 
 V145 to V153 are new, for pools, backups, mirrors, encryption and the replacing of a gateway's process.
+
+In 0.5.0, V163 has an exception: a disk that is restored beside its original does not get the label by which a policy forms groups. V162 loses its exception for a disk without a point, for moments that 0.5.0 has stored.

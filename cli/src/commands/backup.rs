@@ -1,8 +1,8 @@
 //! `paddock backup`: the arguments and the output of what `paddock_backup` does.
 
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
+use chrono::DateTime;
 use paddock_admin_types::{Kind, Problem};
 use paddock_backup::{
     Backups, Bucket, Condition, Listed, NewKey, Place, PolicyStatus, Restored, Selection, Watcher,
@@ -118,7 +118,7 @@ struct Which {
     /// The disks that were taken together under this name
     #[arg(long, value_name = "NAME", conflicts_with = "disk")]
     group: Option<String>,
-    /// No later than this, in UTC, as in 2027-03-14T02:00. A date alone means the end of that day
+    /// No later than this, in UTC unless it has an offset, as in 2027-03-14T02:00. A date alone means the end of that day
     #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_date(text, "23:59:59"))]
     at: Option<u64>,
     /// One point, as the list names it
@@ -140,6 +140,9 @@ struct Restore {
     /// Add this to the name of each disk of the group
     #[arg(long, value_name = "TEXT", conflicts_with_all = ["disk", "list"], allow_hyphen_values = true)]
     suffix: Option<String>,
+    /// Restore the group without this disk. It can be given several times
+    #[arg(long, value_name = "DISK", conflicts_with_all = ["disk", "list"])]
+    without: Vec<String>,
     /// The pool of the new disks, if not that of the old ones
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,
@@ -153,7 +156,7 @@ struct Restore {
 struct Forget {
     #[arg(value_name = "DISK[:ID]")]
     disk: Option<String>,
-    /// Only the chains whose points are all older than this, in UTC
+    /// Only the chains whose points are all older than this, in UTC unless it has an offset
     #[arg(long, value_name = "TIME", conflicts_with = "leftovers", value_parser = |text: &str| parse_date(text, "00:00:00"))]
     before: Option<u64>,
     /// The disk's cluster, if several share the store
@@ -216,7 +219,7 @@ impl Args {
                 context
                     .show(&json!({ "runner": runner }), format!("no more reports are expected of {runner}"));
             }
-            Command::Forget(forget) => forget.run(context, &backups()?)?,
+            Command::Forget(forget) => forget.run(context, &backups()?, cluster)?,
         }
         Ok(())
     }
@@ -249,7 +252,8 @@ impl Init {
     fn run(self, context: &Context, config: &Path) -> Outcome {
         let Self { store, server, key_copy, key } = self;
         let new_key = key.as_deref().map_or(NewKey::Generated { copy: key_copy.as_deref() }, NewKey::From);
-        let written = paddock_backup::init(config, server.place(&store, new_key)?, &Operator)?;
+        let place = server.place(&store, new_key)?;
+        let (store, written) = (place.absolute()?, paddock_backup::init(config, place, &Operator)?);
         let next = match (&key, &key_copy) {
             (Some(_), _) => "paddock backup list".to_owned(),
             (_, Some(copy)) => {
@@ -260,9 +264,11 @@ impl Init {
                 written.display()
             ),
         };
-        let text =
-            format!("wrote {}, with a policy for the label backup=nightly\n  next: {next}", config.display());
-        context.show(&json!({ "config": config, "key": written }), text);
+        let text = format!(
+            "wrote {} for the store {store}, with a policy for the label backup=nightly\n  next: {next}",
+            config.display()
+        );
+        context.show(&json!({ "config": config, "key": written, "store": store }), text);
         Ok(())
     }
 }
@@ -276,7 +282,12 @@ impl Restore {
             None => format!("restored {name}"),
         };
         let Some(source) = self.list.as_ref().or(selection.disk.as_ref()) else {
-            let restored = backups.restore_group(cluster, &selection, &self.suffix.unwrap_or_default())?;
+            let restored = backups.restore_group(
+                cluster,
+                &selection,
+                &self.without,
+                &self.suffix.unwrap_or_default(),
+            )?;
             context.show(&restored, Vec::from_iter(restored.iter().map(line)).join("\n"));
             return Ok(());
         };
@@ -291,12 +302,12 @@ impl Restore {
 }
 
 impl Forget {
-    fn run(self, context: &Context, backups: &Backups) -> Outcome {
+    fn run(self, context: &Context, backups: &Backups, cluster: impl FnOnce() -> Outcome<Disks>) -> Outcome {
         let (doomed, what) = match &self.disk {
             Some(disk) => {
                 let selection =
                     Selection { disk: self.disk.clone(), cluster: self.cluster, ..Selection::default() };
-                let doomed = backups.chains_to_forget(&selection, self.before)?;
+                let doomed = backups.chains_to_forget(cluster, &selection, self.before)?;
                 let what = format!("{} of {disk}", count(doomed.points, "point"));
                 (doomed, what)
             }
@@ -366,14 +377,40 @@ fn show_status(context: &Context, policies: &[PolicyStatus]) {
 
 /// In seconds since 1970. A date alone gets this time of day, and a time without seconds that time's seconds.
 fn parse_date(text: &str, time_of_day: &str) -> Result<u64, &'static str> {
-    let text = text.trim().trim_end_matches('Z');
-    let whole = match text.len() {
-        10 => format!("{text} {time_of_day}"),
-        16 => format!("{text}{}", &time_of_day[5..]),
-        _ => text.to_owned(),
+    let parse = || {
+        let (day, rest) = text.trim().split_at_checked("2027-03-14".len())?;
+        let (clock, zone) = rest.split_at(rest.find(['+', '-', 'Z', 'z']).unwrap_or(rest.len()));
+        let clock = match clock.len() {
+            0 if !zone.starts_with(['+', '-']) => format!("T{time_of_day}"),
+            6 => format!("{clock}{}", &time_of_day[5..]),
+            _ => clock.to_owned(),
+        };
+        let zone = if zone.is_empty() { "Z" } else { zone };
+        DateTime::parse_from_rfc3339(&format!("{day}{clock}{zone}")).ok()?.timestamp().try_into().ok()
     };
-    let time = humantime::parse_rfc3339_weak(&whole)
-        .ok()
-        .and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-    time.map(|time| time.as_secs()).ok_or("give a time in UTC, as in 2027-03-14 or 2027-03-14T02:00")
+    parse().ok_or("give a time as in 2027-03-14 or 2027-03-14T02:00, in UTC or with an offset such as +09:00")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_means_what_its_offset_says_or_is_refused() {
+        let noon = parse_date("2027-03-14", "12:00:00").unwrap();
+        for text in [
+            "2027-03-14T12:00",
+            "2027-03-14 12:00:00Z",
+            "2027-03-14T21:00:00.165538+09:00",
+            "2027-03-14 06:30:00.000000001-05:30",
+            "2027-03-14T13:00+01:00",
+        ] {
+            assert_eq!(parse_date(text, "00:00:00"), Ok(noon), "{text}");
+        }
+        for text in
+            ["2027-03-14T12:00:00.5+9", "2027-03-14T12:00:00.5 JST", "2027-03-14-02:00", "2027-02-30", "é"]
+        {
+            assert!(parse_date(text, "00:00:00").is_err(), "{text}");
+        }
+    }
 }

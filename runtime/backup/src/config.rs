@@ -9,6 +9,7 @@ use paddock_membership::Label;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::keys::check_is_private;
 use crate::{Mirror, Result, digest_number};
 
 /// Stands for the policy of the points that `paddock backup now` makes.
@@ -44,6 +45,7 @@ pub struct Bucket {
     pub endpoint: Option<String>,
     pub region: Option<String>,
     pub access_key_id: String,
+    #[serde(deserialize_with = "secret")]
     pub secret_access_key: String,
 }
 
@@ -90,7 +92,12 @@ impl Config {
             let problem = unusable(Kind::Invalid, "bad_config").because(error);
             if is_missing { problem.next(next) } else { problem }
         })?;
-        Self::parse(&text, path).map_err(|cause| unusable(Kind::Invalid, "bad_config").because(cause))
+        let config =
+            Self::parse(&text, path).map_err(|cause| unusable(Kind::Invalid, "bad_config").because(cause))?;
+        if config.s3.is_some() {
+            check_is_private(path)?;
+        }
+        Ok(config)
     }
 
     /// The error does not quote the file, since that has a secret.
@@ -171,6 +178,12 @@ impl Policy {
         self.last_due(taken + (self.every / 4).min(MAX_CLOCK_SKEW))
     }
 
+    /// A snapshot from just before a due time may be that period's, by a slow clock, or the late one of a disk that has only
+    /// just got its label. So it does not stand in for one from after the due time.
+    pub(crate) fn are_of_one_period(&self, one: u64, other: u64) -> bool {
+        self.period_of(one) == self.period_of(other) && self.last_due(one) == self.last_due(other)
+    }
+
     pub(crate) fn next_due(&self, time: u64) -> u64 {
         self.last_due(time) + self.every
     }
@@ -231,6 +244,11 @@ pub fn parse_period(text: &str) -> std::result::Result<u64, &'static str> {
     seconds.ok_or("write a period of up to a year, as in \"15m\", \"6h\" or \"1day\"")
 }
 
+/// The library's error would quote a secret that looks like a number.
+fn secret<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<String, D::Error> {
+    String::deserialize(input).map_err(|_| D::Error::custom("write the secret in quotes"))
+}
+
 fn time_of_day<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<u64, D::Error> {
     let time = String::deserialize(input).ok().and_then(|text| two_numbers(&text, ':'));
     let seconds = time
@@ -277,10 +295,19 @@ mod tests {
             ("snapshots = 7", "snapshots = 7\ngroup_by = 'vm:'", "group_by is the key"),
             ("key =", "shard = '0/2'\nkey =", "counting from 1"),
             ("[policy", "[s3]\nsecret_access_key = hunter2\n[policy", "line 4"),
+            ("[policy", "[s3]\nsecret_access_key = 8675309\n[policy", "line 4: write the secret in quotes"),
         ] {
             let said = parse(&TEXT.replace(right, wrong)).err().unwrap();
             assert!(said.contains(advice) && !said.contains("hunter2"), "{wrong}: {said}");
         }
+    }
+
+    #[test]
+    fn a_disk_s_late_first_snapshot_does_not_stand_in_for_the_next_period_s() {
+        let policy = &parse(TEXT).unwrap().policies["p"];
+        let due = policy.next_due(1_800_000_000);
+        assert!(!policy.are_of_one_period(due - 60, due + 1));
+        assert!(policy.are_of_one_period(due + 1, due + 6 * DAY));
     }
 
     #[test]

@@ -1,19 +1,26 @@
-//! One listing of a disk's points, and what follows from that alone.
+//! One listing of a disk's points, checked for its age, and what follows from that alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::layout::{Mark, POINTS, Point, PointId, Source};
-use crate::{Backups, Result, damaged};
+use crate::layout::{Mark, POINTS, Point, PointId, RECEIPT, Source};
+use crate::store::{is_of_store, is_unknown};
+use crate::{Backups, DAMAGED, Result, damaged};
+
+const MAX_NAME_BYTES: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(crate) struct History {
     pub(crate) source: Source,
-    /// Those of pruned chains too.
     all: BTreeMap<PointId, Point>,
+    with_receipt: BTreeSet<PointId>,
+    /// They have no receipt, and their manifests are missing or broken, as a refused write can leave one.
+    broken: BTreeSet<PointId>,
     /// Each with its object's name.
     marks: Vec<(Mark, PointId, String)>,
+    /// The point that [`Source::newest`] names.
+    pub(crate) named_newest: Option<Point>,
 }
 
 /// What is known of a point without reading its data.
@@ -28,10 +35,34 @@ pub enum Condition {
 }
 
 impl Backups<'_> {
+    /// Fails if the listing is older than the disk's newest point.
     pub(crate) fn history(&self, source: &Source) -> Result<History> {
-        Ok(self.histories_under(&source.points())?.pop().unwrap_or_else(|| History::new(source.clone())))
+        let named = self.named_newest(source)?;
+        let mut history =
+            self.histories_under(&source.points())?.pop().unwrap_or_else(|| History::new(source.clone()));
+        if let Some(point) = named.as_ref().filter(|point| !history.all.contains_key(&point.id)) {
+            let manifest = source.manifest_of(point);
+            if self.store.find(&manifest, usize::MAX)?.is_some() {
+                return Err(self.store.outdated(&source.points(), format!("it lacks {manifest}")));
+            }
+            // Whoever deletes the point on purpose deletes that name first. So this one has been lost, and a restore must
+            // not pass over it.
+            if history.points().all(|it| it.id < point.id) && self.named_newest(source)? == named {
+                history.all.insert(point.id, point.clone());
+            }
+        }
+        history.named_newest = named;
+        for point in history.all.values().filter(|it| !history.with_receipt.contains(&it.id)) {
+            match self.manifest(source, point) {
+                Err(problem) if problem.code == DAMAGED => _ = history.broken.insert(point.id),
+                Err(problem) if is_unknown(&problem) => return Err(problem),
+                _ => {}
+            }
+        }
+        Ok(history)
     }
 
+    /// One listing of the whole store, with no check. That only shows which disks to [look at](Self::history).
     pub(crate) fn histories(&self) -> Result<Vec<History>> {
         self.histories_under(POINTS)
     }
@@ -45,16 +76,41 @@ impl Backups<'_> {
         })?;
         Ok(histories.into_values().collect())
     }
+
+    /// One that is damaged, or has been moved to an archive, must not keep the disk's points from being used.
+    fn named_newest(&self, source: &Source) -> Result<Option<Point>> {
+        match self.store.find(&source.newest(), MAX_NAME_BYTES) {
+            Err(problem) if is_unknown(&problem) => Err(problem),
+            found => {
+                Ok(found.ok().flatten().and_then(|it| Point::parse(Source::of(str::from_utf8(&it).ok()?)?.1)))
+            }
+        }
+    }
+
+    /// A store that lets no object be overwritten does without this.
+    pub(crate) fn name_newest(&self, source: &Source, point: &Point) -> Result<()> {
+        match self.store.put(&source.newest(), source.manifest_of(point).into_bytes()) {
+            Err(problem) if is_of_store(&problem) && !is_unknown(&problem) => {
+                self.watcher.remark(&format!("an old listing of this disk would go unnoticed: {problem}"));
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
 }
 
 impl History {
     pub(crate) fn new(source: Source) -> Self {
-        Self { source, all: BTreeMap::new(), marks: Vec::new() }
+        let (with_receipt, broken) = Default::default();
+        Self { source, all: BTreeMap::new(), with_receipt, broken, marks: Vec::new(), named_newest: None }
     }
 
     /// An object that is neither a point nor a mark is left alone.
     pub(crate) fn add(&mut self, name: &str) {
-        self.all.extend(Point::parse(name).map(|point| (point.id, point)));
+        if let Some(point) = Point::parse(name) {
+            self.with_receipt.extend(name.ends_with(RECEIPT).then_some(point.id));
+            self.all.insert(point.id, point);
+        }
         self.marks.extend(
             Mark::parse(name).map(|(mark, id)| (mark, id, format!("{}/{name}", self.source.points()))),
         );
@@ -68,16 +124,23 @@ impl History {
         self.marks.iter().filter(move |it| (it.0, it.1) == (mark, id)).map(|it| it.2.clone())
     }
 
-    pub(crate) fn pruned_chains(&self) -> BTreeSet<PointId> {
-        self.marks.iter().filter(|it| it.0 == Mark::Pruned).map(|it| it.1).collect()
+    /// The chains whose deletion was interrupted after their last manifest.
+    pub(crate) fn emptied_chains(&self) -> BTreeSet<PointId> {
+        let chains = self.marks.iter().map(|it| it.1);
+        chains.filter(|&chain| self.is_going(chain) && self.points_of(chain).next().is_none()).collect()
+    }
+
+    /// A chain that was brought back after its deletion has such a mark too, so the mark hides nothing.
+    fn is_going(&self, chain: PointId) -> bool {
+        self.has(Mark::Deleting, chain) || self.has(Mark::Pruned, chain)
     }
 
     /// Oldest first.
     pub(crate) fn points(&self) -> impl DoubleEndedIterator<Item = &Point> {
-        self.all.values().filter(|point| !self.has(Mark::Pruned, point.chain))
+        self.all.values()
     }
 
-    /// Oldest first, and also if the chain is pruned.
+    /// Oldest first.
     pub(crate) fn points_of(&self, chain: PointId) -> impl DoubleEndedIterator<Item = &Point> {
         self.all.values().filter(move |point| point.chain == chain)
     }
@@ -96,10 +159,10 @@ impl History {
 
     /// Whether nothing in this listing speaks against restoring the point.
     pub(crate) fn is_sound(&self, point: &Point) -> bool {
+        let is_whole = |it: &&Point| !self.has(Mark::Damaged, it.id) && !self.broken.contains(&it.id);
         self.doubt_of(point).is_none()
-            && self
-                .lineage(point)
-                .is_ok_and(|lineage| lineage.iter().all(|it| !self.has(Mark::Damaged, it.id)))
+            && !self.has(Mark::Pruned, point.chain)
+            && self.lineage(point).is_ok_and(|lineage| lineage.iter().all(is_whole))
     }
 
     /// The mark that says that this diff may lack a change.
@@ -116,7 +179,7 @@ impl History {
         self.all.contains_key(&point.id)
             && self.is_sound(point)
             && !self.has(Mark::Closed, point.chain)
-            && !self.has(Mark::Pruned, point.chain)
+            && !self.is_going(point.chain)
     }
 
     /// The points that make the chain needless: sound ones of this many snapshots, none of which is older than any of the
@@ -128,6 +191,7 @@ impl History {
                 && point.chain > chain
                 && point.id.snapshot >= newest.id.snapshot
                 && self.is_sound(point)
+                && !self.is_going(point.chain)
         }));
         successors.dedup_by_key(|point| point.id.snapshot);
         successors.truncate(keep);
@@ -173,6 +237,7 @@ mod tests {
             ("1/1/full 2/1/1 3/3/full", false),
             ("1/1/full 2/1/1 3/3/full 4/3/3 damaged.3", false),
             ("1/1/full 2/1/1 3/3/full 4/3/3 pruned.3", false),
+            ("1/1/full 2/1/1 3/3/full 4/3/3 deleting.3", false),
             ("1/1/full 2/1/1 4/3/3 5/3/4", false),
             ("1/1/full 5/1/1 3/3/full 4/3/3", false),
         ] {

@@ -17,13 +17,33 @@ pub(crate) struct Keys {
     newest: Recipient,
 }
 
+/// Refuses a file with a secret that others can open.
+pub(crate) fn check_is_private(path: &Path) -> Result<()> {
+    let read = paddock_credentials::secret::read(path);
+    read.map(drop).map_err(|error| Problem::from_error(Kind::Invalid, "exposed_secret", &error))
+}
+
 impl Keys {
     pub(crate) fn generate() -> Self {
         let identity = Identity::generate();
         Self { newest: identity.to_public(), identities: vec![identity] }
     }
 
+    /// For the file that a configuration names.
+    pub(crate) fn load_own(path: &Path) -> Result<Self> {
+        Self::load(path).and_then(|keys| check_is_private(path).map(|()| keys))
+    }
+
+    /// A copy may lie on a stick, whose files have no modes.
     pub(crate) fn load(path: &Path) -> Result<Self> {
+        if path.to_string_lossy().to_uppercase().contains("AGE-SECRET-KEY") {
+            return Err(Problem::new(
+                Kind::Invalid,
+                "bad_key",
+                "a key was given in place of its file's name",
+            )
+            .next("put the key into a file of mode 0600, and name that file"));
+        }
         let unusable =
             Problem::new(Kind::Invalid, "bad_key", format!("cannot use the key {}", path.display()));
         let (mut text, mut identities) = (String::new(), Vec::<Identity>::new());

@@ -2,7 +2,8 @@
 //!
 //! | Object | Holds |
 //! | --- | --- |
-//! | `_store/NONCE` | nothing, encrypted. It shows that this is the store, and that the key fits. |
+//! | `_store/KEY` | nothing, encrypted. This *sign* shows that this is the store, and that the key fits. |
+//! | `_newest/CLUSTER/DISK` | the name of the disk's newest manifest, if it is there at all. It gives an old listing away. |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
 //! | the same, and `.receipt` | nothing. It is written next, so that a lost manifest does not hide its point. |
 //! | `_points/CLUSTER/DISK/MARK.POINT.NONCE` | nothing. It is a [`Mark`]. |
@@ -25,8 +26,9 @@ use crate::{Backups, Result, damaged};
 pub(crate) const SIGNS: &str = "_store";
 pub(crate) const POINTS: &str = "_points";
 pub(crate) const DATA: &str = "_data";
+const NEWEST: &str = "_newest";
 pub(crate) const VERSION: u32 = 1;
-const RECEIPT: &str = ".receipt";
+pub(crate) const RECEIPT: &str = ".receipt";
 const MAX_MANIFEST_BYTES: usize = 256 << 10;
 
 /// One disk of one cluster.
@@ -63,7 +65,9 @@ pub(crate) enum Mark {
     Damaged,
     /// The chain may be about to be deleted, so it must get no more points.
     Closed,
-    /// The chain is being deleted. Whoever finds this may finish that.
+    /// The chain's manifests are being deleted. Once none is left, whoever finds this may delete its data.
+    Deleting,
+    /// Release 0.4.0 has begun to delete the chain, data first. So its points may still restore, but nothing rests on them.
     Pruned,
     /// The chain did not add up to the next full backup. Its diffs lack a change, which no reading of them can show.
     Differs,
@@ -94,6 +98,9 @@ pub(crate) struct Group {
     pub(crate) name: String,
     /// Each one's id and name.
     pub(crate) members: Vec<(u64, String)>,
+    /// The names of the disks that had the group's label too, and that nothing was to store with it.
+    #[serde(default)]
+    pub(crate) left_out: Vec<String>,
 }
 
 mod as_text {
@@ -120,6 +127,10 @@ impl Source {
 
     pub(crate) fn points(&self) -> String {
         format!("{POINTS}/{}/{}", self.cluster, self.disk)
+    }
+
+    pub(crate) fn newest(&self) -> String {
+        format!("{NEWEST}/{}/{}", self.cluster, self.disk)
     }
 
     pub(crate) fn data_of_chain(&self, chain: PointId) -> String {
@@ -192,6 +203,7 @@ impl Mark {
         match self {
             Self::Damaged => "damaged",
             Self::Closed => "closed",
+            Self::Deleting => "deleting",
             Self::Pruned => "pruned",
             Self::Differs => "differs",
         }
@@ -199,7 +211,7 @@ impl Mark {
 
     pub(crate) fn parse(name: &str) -> Option<(Self, PointId)> {
         let [word, id, _] = Vec::from_iter(name.split('.'))[..] else { return None };
-        [Self::Damaged, Self::Closed, Self::Pruned, Self::Differs]
+        [Self::Damaged, Self::Closed, Self::Deleting, Self::Pruned, Self::Differs]
             .into_iter()
             .find(|it| it.word() == word)
             .zip(id.parse().ok())

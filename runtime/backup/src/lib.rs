@@ -4,14 +4,16 @@
 //! with the diffs that build on it. The *runner* keeps no state, so any number may run, and any may be killed. Four rules
 //! make that safe:
 //!
-//! - Every object has a name of its own, with a random part, so none is ever overwritten.
+//! - Every object has a name of its own, with a random part, so none is ever overwritten. The two
+//!   exceptions, a sign and the name of a disk's newest point, hold no data.
 //! - A point exists only once its manifest is written, which follows all its data.
-//! - Chains share nothing, and only whole chains are deleted.
+//! - Chains share nothing, and only whole chains are deleted, manifests first.
 //! - A chain is deleted because newer ones have been read back, and never because something is missing.
 //!
 //! [`layout`] names the objects, [`send`] makes points, and [`prune`] deletes them. A [`mirror`] is a backup with a follower.
 
 mod config;
+mod group_restore;
 mod history;
 mod keys;
 mod layout;
@@ -34,6 +36,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use paddock_admin_client::Client;
@@ -60,6 +63,8 @@ pub struct Backups<'a> {
     config: Arc<Config>,
     keys: Arc<keys::Keys>,
     store: store::Store,
+    /// When this process last wrote the store's sign, in seconds since 1970.
+    signed: Arc<AtomicU64>,
     watcher: &'a dyn Watcher,
 }
 
@@ -103,8 +108,14 @@ impl<'a> Backups<'a> {
     /// Reads a `backup.toml` and its keys. The store is not asked anything yet.
     pub fn open(config: &Path, watcher: &'a dyn Watcher) -> Result<Self> {
         let config = Config::load(config)?;
-        let keys = Arc::new(keys::Keys::load(&config.key)?);
-        Ok(Self { store: store::Store::open(&config)?, config: Arc::new(config), keys, watcher })
+        let keys = Arc::new(keys::Keys::load_own(&config.key)?);
+        Ok(Self {
+            store: store::Store::open(&config)?,
+            config: Arc::new(config),
+            keys,
+            signed: Arc::default(),
+            watcher,
+        })
     }
 
     /// The same, with this [limit](store::Store::within) on each call to the store.
@@ -113,7 +124,13 @@ impl<'a> Backups<'a> {
     }
 
     fn through(&self, store: store::Store) -> Self {
-        Self { store, config: Arc::clone(&self.config), keys: Arc::clone(&self.keys), watcher: self.watcher }
+        Self {
+            store,
+            config: Arc::clone(&self.config),
+            keys: Arc::clone(&self.keys),
+            signed: Arc::clone(&self.signed),
+            watcher: self.watcher,
+        }
     }
 }
 

@@ -6,11 +6,15 @@ use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
 use serde::Serialize;
 
 use crate::history::{History, newest_common_time};
-use crate::layout::{DATA, Mark, PointId, SIGNS, Source};
+use crate::layout::{DATA, Mark, PointId, Source};
+use crate::store::is_unknown;
 use crate::{Backups, Cluster, DAMAGED, Result, Selection, digest};
 
 /// No upload that may still get its manifest is silent for this many seconds.
 const LEFTOVER_AGE: i64 = 7 * 86_400;
+
+/// When each upload of one disk was last written, by its chain and its point.
+type Uploads = BTreeMap<(PointId, PointId), i64>;
 
 /// What `forget` is about to delete.
 #[derive(Default, Serialize)]
@@ -18,8 +22,9 @@ pub struct Doomed {
     pub points: usize,
     /// Those that never got a manifest.
     pub uploads: usize,
+    /// Each with the points that the operator was told of.
     #[serde(skip)]
-    chains: Vec<(Source, PointId)>,
+    chains: Vec<(Source, PointId, Vec<PointId>)>,
     #[serde(skip)]
     folders: Vec<String>,
 }
@@ -34,8 +39,8 @@ impl Backups<'_> {
         keep: usize,
     ) -> Result<()> {
         let source = &history.source;
-        for chain in history.pruned_chains() {
-            self.sweep(source, chain)?;
+        for chain in history.emptied_chains() {
+            self.sweep(&self.history(source)?, chain)?;
         }
         let chains =
             BTreeSet::from_iter(history.points().filter(|it| it.policy == policy).map(|it| it.chain));
@@ -60,7 +65,7 @@ impl Backups<'_> {
                     }
                 }
             }
-            self.delete_chain(source, chain)?;
+            self.delete_chain(&history, chain)?;
         }
         Ok(())
     }
@@ -75,95 +80,166 @@ impl Backups<'_> {
         Ok(history.points_of(chain).any(|point| Some(point.time) == time))
     }
 
-    fn delete_chain(&self, source: &Source, chain: PointId) -> Result<()> {
-        self.mark(source, Mark::Pruned, chain)?;
-        self.sweep(source, chain)
-    }
-
-    /// The mark that hides the chain goes last, so that no point is ever listed without its data.
-    fn sweep(&self, source: &Source, chain: PointId) -> Result<()> {
-        self.store.delete_folder(&source.data_of_chain(chain))?;
-        let history = self.history(source)?;
-        let mut objects = Vec::from_iter(history.objects_of_marks(Mark::Closed, chain));
-        objects.extend(history.objects_of_marks(Mark::Differs, chain));
-        for point in history.points_of(chain) {
-            objects.extend([source.manifest_of(point), source.receipt_of(point)]);
-            objects.extend(history.objects_of_marks(Mark::Damaged, point.id));
-        }
-        self.store.delete(objects)?;
-        self.store.delete(history.objects_of_marks(Mark::Pruned, chain).collect())
-    }
-
-    /// The chains of one disk, or those whose points are all older than `before`.
-    pub fn chains_to_forget(&self, selection: &Selection, before: Option<u64>) -> Result<Doomed> {
-        let (history, mut doomed) = (self.one_disk(selection, None)?, Doomed::default());
-        if let (Some((name, None)), Some(newest)) = (selection.name_and_id(), history.points().next_back())
-            && newest.name_digest != digest(name)
+    /// The manifests go first, so that no point is ever listed without its data, and nothing has to hide one.
+    fn delete_chain(&self, history: &History, chain: PointId) -> Result<()> {
+        let source = &history.source;
+        // A full store takes no mark. An interruption then leaves data that only `forget --leftovers` finds.
+        if !history.has(Mark::Deleting, chain)
+            && let Err(problem) = self.mark(source, Mark::Deleting, chain)
+            && is_unknown(&problem)
         {
-            let later =
-                self.manifest(&history.source, newest).map_or("another name".to_owned(), |it| it.disk);
-            let message = format!("the disk that was named {name} has since been stored as {later}");
-            return Err(Problem::new(Kind::Conflict, "renamed", message).next(format!(
-                "to delete its backups under both names, give {name}:{}",
-                history.source.disk
-            )));
+            return Err(problem);
+        }
+        let mut history = history.clone();
+        // The second round is for a diff that has been added meanwhile. A later one misses its parent, and withdraws.
+        for _ in 0..2 {
+            if history.named_newest.as_ref().is_some_and(|it| it.chain == chain) {
+                self.store.delete(vec![source.newest()])?;
+            }
+            let points = history.points_of(chain).rev();
+            self.store
+                .delete(points.flat_map(|it| [source.receipt_of(it), source.manifest_of(it)]).collect())?;
+            let marks =
+                history.points_of(chain).flat_map(|it| history.objects_of_marks(Mark::Damaged, it.id));
+            self.store.delete(marks.collect())?;
+            history = self.history(source)?;
+            if history.points_of(chain).next().is_none() {
+                break;
+            }
+        }
+        self.sweep(&history, chain)
+    }
+
+    /// Deletes the data and then the marks of a chain that has no point left.
+    fn sweep(&self, history: &History, chain: PointId) -> Result<()> {
+        let source = &history.source;
+        if let Some(point) = history.points_of(chain).next() {
+            return Err(self
+                .store
+                .outdated(&source.points(), format!("it still has the point {}", point.id)));
+        }
+        self.store.delete_folder(&source.data_of_chain(chain))?;
+        let marks = [Mark::Closed, Mark::Differs, Mark::Pruned, Mark::Deleting];
+        self.store.delete(marks.into_iter().flat_map(|it| history.objects_of_marks(it, chain)).collect())
+    }
+
+    /// The chains of one disk, or those whose points are all older than `before`. The cluster is asked for only if the
+    /// disk is given without its id.
+    pub fn chains_to_forget<C: Cluster>(
+        &self,
+        cluster: impl FnOnce() -> Result<C>,
+        selection: &Selection,
+        before: Option<u64>,
+    ) -> Result<Doomed> {
+        let (history, mut doomed) = (self.one_disk(selection, None)?, Doomed::default());
+        if let Some((name, None)) = selection.name_and_id() {
+            cluster().and_then(|cluster| self.check_name(&cluster, name, &history)).map_err(|problem| {
+                problem
+                    .next(format!("if that is the disk that you mean, give {name}:{}", history.source.disk))
+            })?;
         }
         for chain in BTreeSet::from_iter(history.points().map(|point| point.chain)) {
             if history.points_of(chain).all(|point| before.is_none_or(|before| point.time < before)) {
                 doomed.points += history.points_of(chain).count();
-                doomed.chains.push((history.source.clone(), chain));
+                let points = history.points_of(chain).map(|it| it.id).collect();
+                doomed.chains.push((history.source.clone(), chain, points));
             }
         }
         Ok(doomed)
+    }
+
+    /// Fails unless the store and the cluster agree that the name means this disk.
+    fn check_name(&self, cluster: &dyn Cluster, name: &str, history: &History) -> Result<()> {
+        let (source, disks) = (&history.source, cluster.admin().disks()?);
+        let renamed = history.points().next_back().filter(|it| it.name_digest != digest(name));
+        let how = if let Some(newest) = renamed {
+            let later = self.manifest(source, newest).map_or("another name".to_owned(), |it| it.disk);
+            format!("has since been stored as {later}")
+        } else if source.cluster != cluster.admin().cluster().to_string() {
+            format!("is one of the cluster {}", source.cluster)
+        } else if let Some(disk) = disks.iter().find(|it| it.id == source.disk && it.name != name) {
+            format!("is now named {}", disk.name)
+        } else if disks.iter().any(|it| it.name == name && it.id != source.disk) {
+            "is not the one that has that name now".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Problem::new(Kind::Conflict, "renamed", format!("the disk that was stored as {name} {how}")))
     }
 
     /// The uploads of runners that were killed, and what is left of chains whose deletion was. Only the lack of a manifest
     /// shows the first kind, so only an operator deletes those.
     pub fn leftovers(&self) -> Result<Doomed> {
         self.check_store()?;
-        // The ages are by the store's clock.
-        let probe = format!("{SIGNS}-time/{:016x}", rand::random::<u64>());
-        self.store.put(&probe, Vec::new())?;
-        let mut now = 0;
-        self.store.list(&format!("{SIGNS}-time"), |it| now = it.last_modified.timestamp().max(now))?;
-        self.store.delete(vec![probe])?;
-
-        let mut uploads = BTreeMap::<(Source, PointId, PointId), i64>::new();
+        let mut uploads = BTreeMap::<Source, Uploads>::new();
         self.store.list_with_drafts(DATA, |object| {
             if let Some((source, rest)) = Source::of(object.location.as_ref())
                 && let [chain, point, _] = Vec::from_iter(rest.split('/'))[..]
                 && let (Ok(chain), Ok(point)) = (chain.parse(), point.parse())
             {
-                let written = uploads.entry((source, chain, point)).or_default();
+                let written = uploads.entry(source).or_default().entry((chain, point)).or_default();
                 *written = object.last_modified.timestamp().max(*written);
             }
         })?;
         let mut doomed = Doomed::default();
         for history in self.histories()? {
-            for point in history.points() {
-                // A point that has lost its manifest can still be restored by hand.
-                for needed in [point.id, point.chain].into_iter().chain(point.parent) {
-                    uploads.remove(&(history.source.clone(), point.chain, needed));
-                }
+            let emptied = history.emptied_chains().into_iter();
+            doomed.chains.extend(emptied.map(|chain| (history.source.clone(), chain, Vec::new())));
+            if let Some(uploads) = uploads.get_mut(&history.source) {
+                spare_needed(uploads, &history);
             }
-            doomed
-                .chains
-                .extend(history.pruned_chains().into_iter().map(|chain| (history.source.clone(), chain)));
         }
-        let old = uploads.into_iter().filter(|&(_, written)| now - written > LEFTOVER_AGE);
-        doomed.folders = old.map(|((source, chain, point), _)| source.data_of(chain, point)).collect();
+        for (source, mut uploads) in uploads.into_iter().filter(|(_, uploads)| !uploads.is_empty()) {
+            let (history, now) = self.probed_history(&source)?;
+            spare_needed(&mut uploads, &history);
+            let old = uploads.into_iter().filter(|&(_, written)| now - written > LEFTOVER_AGE);
+            doomed.folders.extend(old.map(|((chain, point), _)| source.data_of(chain, point)));
+        }
         doomed.uploads = doomed.folders.len();
         Ok(doomed)
     }
 
+    /// Returns a listing that can show a manifest's absence, and the store's time. The listing must have an object that was
+    /// written just before, and whose name sorts after every manifest's. So it is neither old nor cut short.
+    fn probed_history(&self, source: &Source) -> Result<(History, i64)> {
+        let probe = format!("{}/probe.{:016x}", source.points(), rand::random::<u64>());
+        self.store.put(&probe, Vec::new())?;
+        let (mut history, mut now) = (History::new(source.clone()), None);
+        let listed = self.store.list(&source.points(), |object| match Source::of(object.location.as_ref()) {
+            _ if object.location.as_ref() == probe => now = Some(object.last_modified.timestamp()),
+            Some((_, name)) => history.add(name),
+            None => {}
+        });
+        listed.and(self.store.delete(vec![probe]))?;
+        let lacking =
+            || self.store.outdated(&source.points(), "it lacks an object that has just been written");
+        Ok((history, now.ok_or_else(lacking)?))
+    }
+
     pub fn forget(&self, Doomed { chains, folders, .. }: &Doomed) -> Result<()> {
         let progress = self.watcher.progress("deleting".to_owned(), (chains.len() + folders.len()) as u64);
-        let chains = chains.iter().map(|(source, chain)| self.delete_chain(source, *chain));
+        let chains = chains.iter().map(|(source, chain, points)| {
+            let history = self.history(source)?;
+            if let Some(new) = history.points_of(*chain).find(|it| !points.contains(&it.id)) {
+                let message = format!("the chain {chain} has got the point {} meanwhile, and stays", new.id);
+                return Err(Problem::new(Kind::Conflict, "chain_changed", message).next("repeat the command"));
+            }
+            self.delete_chain(&history, *chain)
+        });
         for (outcome, done) in chains.chain(folders.iter().map(|it| self.store.delete_folder(it))).zip(1..) {
             outcome?;
             progress(done);
         }
         Ok(())
+    }
+}
+
+/// A point that has lost its manifest can still be restored by hand, so a chain's start and each parent stay too.
+fn spare_needed(uploads: &mut Uploads, history: &History) {
+    for point in history.points() {
+        for needed in [point.id, point.chain].into_iter().chain(point.parent) {
+            uploads.remove(&(point.chain, needed));
+        }
     }
 }
 

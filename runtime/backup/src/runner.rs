@@ -2,17 +2,17 @@
 //!
 //! One thread takes the snapshots, so that they are on time however slow the store is. Others upload, and report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use paddock_admin_types::{Disk, Problem};
+use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
 
 use crate::config::{MANUAL, Policy, read_back_every};
 use crate::layout::{Group, Point};
 use crate::prune::remove_snapshots;
-use crate::schedule::{Unit, snapshot_name, snapshots_of};
+use crate::schedule::{Unit, groups_by, is_standby, snapshot_name, snapshots_of};
 use crate::send::{Order, source_of};
 use crate::{Backups, Cluster, Listed, Result, during, in_parallel, now, summarise};
 
@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const SERVICE_PATIENCE: Duration = Duration::from_secs(5);
 /// A snapshot of `now` that has no point is left for this many seconds, since its command may still be running.
 const MANUAL_STAY: u64 = 7 * 86_400;
+
+const UNRECONCILED: &str = "unreconciled";
 
 /// A policy's name, and a [`Unit::key`].
 type Key<'a> = (&'a str, String);
@@ -61,10 +63,18 @@ impl Backups<'_> {
         let found =
             disks.iter().map(|name| find(name).map(|it| (it.id, it))).collect::<Result<BTreeMap<_, _>>>()?;
         let names = Vec::from_iter(found.values().map(Disk::exact_name));
+        if let Some(standby) = found.values().find(|disk| found.len() > 1 && is_standby(disk)) {
+            return Err(Problem::new(
+                Kind::Conflict,
+                "standby",
+                format!("{} is a mirror's standby", standby.name),
+            )
+            .because("a standby's disks move to their next point one by one, so they have no common moment")
+            .next("back them up at the source, or back up the clones of paddock mirror rehearse"));
+        }
+        let group = group.map(|name| self.manual_group(cluster, name, &found)).transpose()?;
         let snapshot = format!("{}.{:08x}", snapshot_name(MANUAL, now()), rand::random::<u32>());
         summarise(self.take(cluster, &snapshot, vec![names.clone()], PATIENCE)?, self.watcher)?;
-        let members = Vec::from_iter(found.values().map(|it| (it.id, it.name.clone())));
-        let group = group.map(|name| Group { name: name.to_owned(), members });
         let outcomes = in_parallel(&names, UPLOADERS, |name| {
             let outcome = find(name)
                 .and_then(|disk| self.store_manual(cluster, &disk, &snapshot, group.as_ref(), full));
@@ -77,6 +87,20 @@ impl Backups<'_> {
         outcomes.into_iter().collect()
     }
 
+    /// A policy's group of that name may have more disks than were given.
+    fn manual_group(&self, cluster: &dyn Cluster, name: &str, given: &BTreeMap<u64, Disk>) -> Result<Group> {
+        let mut left_out = BTreeSet::new();
+        for key in BTreeSet::from_iter(self.config.policies.values().filter_map(|it| it.group_by.as_ref())) {
+            let disks = groups_by(cluster, key)?.remove(name).unwrap_or_default();
+            left_out.extend(disks.into_iter().filter(|it| !given.contains_key(&it.id)).map(|it| it.name));
+        }
+        for disk in &left_out {
+            self.watcher.remark(&format!("{disk} is in the group {name} too, and this backup will lack it"));
+        }
+        let members = given.values().map(|it| (it.id, it.name.clone())).collect();
+        Ok(Group { name: name.to_owned(), members, left_out: left_out.into_iter().collect() })
+    }
+
     fn store_manual(
         &self,
         cluster: &dyn Cluster,
@@ -86,13 +110,7 @@ impl Backups<'_> {
         full: bool,
     ) -> Result<Listed> {
         let snapshots = snapshots_of(disk, MANUAL);
-        let gone = || {
-            Problem::new(
-                paddock_admin_types::Kind::NotFound,
-                "no_such_snapshot",
-                format!("{name} has been removed"),
-            )
-        };
+        let gone = || Problem::new(Kind::NotFound, "no_such_snapshot", format!("{name} has been removed"));
         let snapshot = *snapshots.iter().find(|it| it.name == name).ok_or_else(gone)?;
         let history = self.history(&source_of(cluster, disk))?;
         let keep = if full { 1 } else { usize::MAX };
@@ -121,10 +139,11 @@ impl Backups<'_> {
             work.extend(units.into_iter().map(|unit| (name, policy, unit)));
         }
         let mut made = Vec::new();
-        for outcome in
-            in_parallel(&work, UPLOADERS, |(name, policy, unit)| self.serve(cluster, name, policy, unit))
-                .into_iter()
-                .flatten()
+        for outcome in in_parallel(&work, UPLOADERS, |(name, policy, unit)| {
+            self.serve(cluster, (name, policy), unit, PATIENCE)
+        })
+        .into_iter()
+        .flatten()
         {
             match outcome {
                 Ok(point) => made.extend(point),
@@ -179,12 +198,8 @@ impl Backups<'_> {
 
     fn check_runnable(&self) -> Result<()> {
         if self.config.policies.is_empty() {
-            return Err(Problem::new(
-                paddock_admin_types::Kind::Invalid,
-                "no_policy",
-                "the configuration has no policy",
-            )
-            .next("add a [policy.NAME] to it"));
+            return Err(Problem::new(Kind::Invalid, "no_policy", "the configuration has no policy")
+                .next("add a [policy.NAME] to it"));
         }
         if self.config.policies.values().any(|it| it.backups.is_some()) {
             self.check_key_is_copied()
@@ -202,7 +217,7 @@ impl Backups<'_> {
             };
             let policy = &self.config.policies[key.0];
             let mut stage = Stage::Done(newest_snapshots(&unit, key.0));
-            for outcome in self.serve(cluster, key.0, policy, &unit) {
+            for outcome in self.serve(cluster, (key.0, policy), &unit, SERVICE_PATIENCE) {
                 match outcome {
                     Ok(None) => {}
                     Ok(Some(Listed { disk, snapshot, point, .. })) => {
@@ -211,7 +226,8 @@ impl Backups<'_> {
                     }
                     Err(problem) => {
                         self.watcher.remark(&problem.to_string());
-                        stage = Stage::Failed { retry_at: now() + (policy.every / 20).min(MAX_RETRY_PAUSE) };
+                        let longest = if problem.code == UNRECONCILED { 0 } else { MAX_RETRY_PAUSE };
+                        stage = Stage::Failed { retry_at: now() + (policy.every / 20).min(longest) };
                     }
                 }
             }
@@ -223,12 +239,12 @@ impl Backups<'_> {
     fn serve(
         &self,
         cluster: &dyn Cluster,
-        name: &str,
-        policy: &Policy,
+        (name, policy): (&str, &Policy),
         unit: &Unit,
+        patience: Duration,
     ) -> Vec<Result<Option<Listed>>> {
         let serve = |disk: &Disk| {
-            let outcome = self.serve_disk(cluster, (name, policy), unit, disk);
+            let outcome = self.serve_disk(cluster, (name, policy), unit, disk, unit.listed + patience);
             outcome
                 .map_err(|problem| during(format!("the policy {name} has failed for {}", disk.name), problem))
         };
@@ -242,6 +258,7 @@ impl Backups<'_> {
         (name, policy): (&str, &Policy),
         unit: &Unit,
         disk: &Disk,
+        latest: Instant,
     ) -> Result<Option<Listed>> {
         let snapshots = snapshots_of(disk, name);
         let surplus = snapshots[..snapshots.len().saturating_sub(policy.snapshots)].iter().copied();
@@ -254,8 +271,7 @@ impl Backups<'_> {
         // Another runner may have stored a later one. And a period gets only one point, or whoever can take or remove the
         // disk's snapshots could push all its backups out of the store within hours.
         let is_earlier = |point: &Point| {
-            point.id.snapshot < snapshot.id
-                && policy.period_of(point.time) != policy.period_of(snapshot.created)
+            point.id.snapshot < snapshot.id && !policy.are_of_one_period(point.time, snapshot.created)
         };
         if history.newest_sound(name).is_none_or(is_earlier) {
             let order = Order {
@@ -266,8 +282,8 @@ impl Backups<'_> {
                 snapshot,
                 group: group.as_ref(),
             };
-            made = self
-                .send(cluster, &history, &order)
+            made = await_reconciled(cluster, disk, snapshot, latest)
+                .and_then(|()| self.send(cluster, &history, &order))
                 .map(|(point, manifest)| Some(Listed::new(&source, &point, Some(manifest), true)));
             history =
                 self.history(&source).map_err(|problem| made.as_ref().err().cloned().unwrap_or(problem))?;
@@ -297,6 +313,21 @@ impl<'a> Queue<'a> {
             }
         }
     }
+}
+
+/// An export waits for this without a limit, so a few disks of a stalled pool would take up every uploader.
+fn await_reconciled(cluster: &dyn Cluster, disk: &Disk, snapshot: &Snapshot, latest: Instant) -> Result<()> {
+    let is_pending = |disk: &Disk| disk.snapshots.iter().any(|it| it.id == snapshot.id && !it.reconciled);
+    let mut pause = Duration::from_millis(10);
+    while is_pending(disk) && is_pending(&cluster.admin().disk(&disk.exact_name())?) {
+        if Instant::now() >= latest {
+            let message = format!("the nodes have yet to compare the replicas of {}", snapshot.name);
+            return Err(Problem::new(Kind::TimedOut, UNRECONCILED, message).next("paddock status"));
+        }
+        thread::sleep(pause);
+        pause = Duration::from_millis(500).min(pause * 2);
+    }
+    Ok(())
 }
 
 fn newest_snapshots(unit: &Unit, policy: &str) -> Vec<u64> {

@@ -18,6 +18,9 @@ pub(crate) struct Unit {
     pub(crate) disks: Vec<Disk>,
     /// The ids and names of the group's disks that only other policies store.
     elsewhere: BTreeMap<u64, String>,
+    /// The names of the disks that have the group's label, and that no policy of this file stores.
+    left_out: Vec<String>,
+    pub(crate) listed: Instant,
 }
 
 /// The name of the snapshot that a policy takes for a time, as in `auto.nightly.20270314T020000Z`.
@@ -31,6 +34,26 @@ pub(crate) fn group_name(group_by: Option<&str>, disk: &Disk) -> Option<String> 
     let value = disk.labels.get(group_by?)?;
     let project = disk.labels.get("project").filter(|_| group_by != Some("project"));
     Some(project.map_or_else(|| value.clone(), |project| format!("{project}/{value}")))
+}
+
+pub(crate) fn is_standby(disk: &Disk) -> bool {
+    disk.mirror.as_ref().is_some_and(|it| it.side == MirrorSide::Standby)
+}
+
+fn is_whole(disk: &Disk) -> bool {
+    disk.unfinished.is_none() && !is_standby(disk)
+}
+
+/// The disks that have this label, by their groups, whether or not a policy selects them.
+pub(crate) fn groups_by(cluster: &dyn Cluster, key: &str) -> Result<BTreeMap<String, Vec<Disk>>> {
+    let filter = DiskFilter { label: Some(key.to_owned()), ..DiskFilter::default() };
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(|it| !is_standby(it)) {
+        if let Some(name) = group_name(Some(key), &disk) {
+            groups.entry(name).or_default().push(disk);
+        }
+    }
+    Ok(groups)
 }
 
 /// Oldest first. A name that only begins like the policy's is somebody else's.
@@ -62,6 +85,7 @@ impl Unit {
         Some(Group {
             name: self.group.clone()?,
             members: members.map(|it| (it.id, it.name.clone())).chain(self.elsewhere.clone()).collect(),
+            left_out: self.left_out.clone(),
         })
     }
 }
@@ -72,9 +96,12 @@ impl Backups<'_> {
     pub(crate) fn units(&self, cluster: &dyn Cluster, policy: &Policy) -> Result<Vec<Unit>> {
         let filter = DiskFilter { label: Some(policy.label.clone()), ..DiskFilter::default() };
         let (mut units, mut groups) = (Vec::new(), BTreeMap::<String, Vec<Disk>>::new());
-        let unit = |group, disks| Unit { group, disks, elsewhere: BTreeMap::new() };
-        let is_whole = |disk: &Disk| {
-            disk.unfinished.is_none() && disk.mirror.as_ref().is_none_or(|it| it.side != MirrorSide::Standby)
+        let unit = |group, disks| Unit {
+            group,
+            disks,
+            elsewhere: BTreeMap::new(),
+            left_out: Vec::new(),
+            listed: Instant::now(),
         };
         for disk in cluster.admin().find_disks(&filter)?.into_iter().filter(is_whole) {
             match group_name(policy.group_by.as_deref(), &disk) {
@@ -110,7 +137,18 @@ impl Backups<'_> {
             failures.extend(self.take(cluster, &snapshot, groups, patience)?);
             units = self.units(cluster, policy)?;
         }
-        self.add_disks_of_other_policies(cluster, name, &mut units).map(|()| units)
+        self.add_disks_of_other_policies(cluster, name, &mut units)?;
+        if let (Some(key), Some(_)) = (&policy.group_by, policy.backups) {
+            let mut groups = groups_by(cluster, key)?;
+            for Unit { group, disks, elsewhere, left_out, .. } in &mut units {
+                let mut all = group.as_ref().and_then(|it| groups.remove(it)).unwrap_or_default();
+                all.retain(|disk| {
+                    disks.iter().all(|it| it.id != disk.id) && !elsewhere.contains_key(&disk.id)
+                });
+                left_out.extend(all.into_iter().map(|disk| disk.name));
+            }
+        }
+        Ok(units)
     }
 
     /// Otherwise a policy that has only a part of a VM's disks would pass for the whole VM.

@@ -74,6 +74,12 @@ impl Selection {
         history.points().filter(is_wanted).collect()
     }
 
+    /// Whether another cluster has a selected point from after that time. The VM may have moved there.
+    pub(crate) fn has_newer_elsewhere(&self, histories: &[History], cluster: &str, time: u64) -> bool {
+        let others = histories.iter().filter(|it| it.source.cluster != cluster);
+        others.flat_map(|it| self.points_of(it)).any(|point| point.time > time)
+    }
+
     pub(crate) fn nothing_found(&self) -> Problem {
         let what = self.disk.as_ref().or(self.group.as_ref()).map_or(String::new(), |it| format!(" of {it}"));
         let when = if self.at.is_some() { " from that time or earlier" } else { "" };
@@ -108,10 +114,15 @@ impl Backups<'_> {
 
     /// The disks that have a selected point.
     pub(crate) fn selected(&self, selection: &Selection) -> Result<Vec<History>> {
-        let mut histories = self.histories()?;
-        if histories.is_empty() {
+        let mut listed = self.histories()?;
+        if listed.is_empty() {
             self.check_store()?;
         }
+        // The listing may lack the very point, so a disk that has any is looked at.
+        let at_any_time = Selection { point: None, at: None, ..selection.clone() };
+        listed.retain(|history| !at_any_time.points_of(history).is_empty());
+        let checked = in_parallel(&listed, PARALLEL_REQUESTS, |it| self.history(&it.source));
+        let mut histories = checked.into_iter().collect::<Result<Vec<_>>>()?;
         histories.retain(|history| !selection.points_of(history).is_empty());
         Ok(histories)
     }
@@ -119,27 +130,32 @@ impl Backups<'_> {
     /// Several disks may have had one name. The one that has it now is meant, and otherwise the operator must say which.
     pub(crate) fn one_disk(&self, selection: &Selection, present: Option<&Source>) -> Result<History> {
         let mut histories = self.selected(selection)?;
-        if let Some(present) =
-            present.filter(|it| selection.cluster.as_ref().is_none_or(|id| *id == it.cluster))
-        {
+        let name = selection.name_and_id().map_or("DISK", |(name, _)| name);
+        let mut message = format!("the store has {} disks that were named {name}", histories.len());
+        let present = present.filter(|it| selection.cluster.as_ref().is_none_or(|id| *id == it.cluster));
+        if let Some(present) = present {
             let history = self.history(present)?;
-            if !selection.without_disk(&history).is_empty() {
-                return Ok(history);
+            match selection.without_disk(&history).last() {
+                Some(point) if !selection.has_newer_elsewhere(&histories, &present.cluster, point.time) => {
+                    return Ok(history);
+                }
+                Some(_) => {
+                    message = format!("another cluster has stored a newer point of a disk named {name}")
+                }
+                None => message = format!("only other disks that were named {name} have such a point"),
             }
+            histories.retain(|it| it.source != *present);
+            histories.extend((!selection.without_disk(&history).is_empty()).then_some(history));
         }
-        if histories.len() < 2 {
+        let is_exact = present.is_none() || selection.point.is_some();
+        if histories.is_empty() || (histories.len() == 1 && is_exact) {
             return histories.pop().ok_or_else(|| selection.nothing_found());
         }
-        let name = selection.name_and_id().map_or("DISK", |(name, _)| name);
         let choices =
             histories.iter().map(|it| format!("{name}:{} --cluster {}", it.source.disk, it.source.cluster));
-        Err(Problem::new(
-            Kind::Conflict,
-            "ambiguous",
-            format!("the store has {} disks that were named {name}", histories.len()),
-        )
-        .because(format!("paddock backup list {name} shows their points"))
-        .next(format!("name one of: {}", Vec::from_iter(choices).join("; "))))
+        Err(Problem::new(Kind::Conflict, "ambiguous", message)
+            .because(format!("paddock backup list {name} shows their points"))
+            .next(format!("name one of: {}", Vec::from_iter(choices).join("; "))))
     }
 }
 

@@ -10,15 +10,18 @@ use paddock_diff::{Checksum, Privacy, Settings};
 use crate::config::MANUAL;
 use crate::history::History;
 use crate::layout::{Group, Manifest, Mark, Point, PointId, Source, VERSION};
-use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Upload};
+use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Stream, Upload};
 use crate::scrub::Turn;
 use crate::store::is_of_store;
-use crate::{Backups, Cluster, Result, damaged, digest};
+use crate::{Backups, Cluster, DAMAGED, Result, damaged, digest};
 
 /// A restore reads all the points of a chain at once.
 const MAX_CHAIN_POINTS: usize = 31;
 /// An upload that has been silent for long may be [deleted as a leftover](Backups::leftovers), so it gets no manifest.
 const MAX_PAUSE: Duration = Duration::from_secs(86_400);
+
+/// The lengths of objects, by their folders and numbers.
+type Streams = BTreeMap<String, BTreeMap<u64, u64>>;
 
 /// One snapshot that is to be stored.
 pub(crate) struct Order<'a> {
@@ -142,21 +145,45 @@ impl Backups<'_> {
     /// Reads a lineage's manifests, and fails unless their objects are all there, at the right length. It marks a point that
     /// has lost some.
     fn check_present(&self, source: &Source, lineage: &[&Point]) -> Result<Vec<Manifest>> {
-        let mut found = BTreeMap::<String, (u64, u64)>::new();
-        self.store.list(&source.data_of_chain(lineage[0].chain), |object| {
-            let folder = object.location.as_ref().rsplit_once('/').map_or("", |(folder, _)| folder);
-            let (objects, bytes) = found.entry(folder.to_owned()).or_default();
-            (*objects, *bytes) = (*objects + 1, *bytes + object.size);
-        })?;
+        let mut listed = self.list_streams(&source.data_of_chain(lineage[0].chain))?;
         let check = |point: &&Point| {
-            let (manifest, folder) = (self.manifest(source, point)?, source.data_of(point.chain, point.id));
-            if found.get(&folder) != Some(&(manifest.objects, manifest.stored_bytes)) {
-                self.mark(source, Mark::Damaged, point.id)?;
-                return Err(damaged(format!("{folder}/*"), "is missing, or has another length"));
+            let manifest = self.manifest(source, point)?;
+            let stream = source.stream_of(point, &manifest);
+            match self.check_stream(&stream, manifest.stored_bytes, &mut listed) {
+                Err(problem) if problem.code == DAMAGED => {
+                    self.mark(source, Mark::Damaged, point.id).and(Err(problem))
+                }
+                outcome => outcome.map(|()| manifest),
             }
-            Ok(manifest)
         };
         lineage.iter().map(check).collect()
+    }
+
+    /// A file with another name, such as a file manager leaves, belongs to no stream.
+    fn list_streams(&self, folder: &str) -> Result<Streams> {
+        let mut streams = Streams::new();
+        self.store.list(folder, |object| {
+            if let Some((folder, name)) = object.location.as_ref().rsplit_once('/')
+                && let (10, Ok(number)) = (name.len(), name.parse())
+            {
+                streams.entry(folder.to_owned()).or_default().insert(number, object.size);
+            }
+        })?;
+        Ok(streams)
+    }
+
+    /// An object that the listing lacks is asked for by name.
+    fn check_stream(&self, stream: &Stream, stored_bytes: u64, listed: &mut Streams) -> Result<()> {
+        let sizes = listed.remove(&stream.folder).unwrap_or_default();
+        let size_of = |number| match sizes.get(&number) {
+            Some(&size) => Ok(size),
+            None => self.store.size_of(&stream.name_of(number)),
+        };
+        if (0..stream.objects).map(size_of).sum::<Result<u64>>()? == stored_bytes {
+            Ok(())
+        } else {
+            Err(damaged(format!("{}/*", stream.folder), "has another length"))
+        }
     }
 
     fn send_point(
@@ -189,11 +216,12 @@ impl Backups<'_> {
             &serde_json::to_vec(&manifest).expect("it is plain data"),
         )?;
         persistent.store.put(&source.receipt_of(&point), Vec::new())?;
+        self.name_newest(source, &point)?;
         // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.
         if let Some(base) = base
             && !self.history(source)?.is_open(base.point)
         {
-            self.store.delete(vec![source.receipt_of(&point)])?;
+            self.store.delete(vec![source.newest(), source.receipt_of(&point)])?;
             self.store.delete(vec![source.manifest_of(&point)])?;
             self.store.delete_folder(&folder)?;
             return Err(Problem::new(
@@ -220,7 +248,9 @@ impl Backups<'_> {
         let last_write = SystemTime::now();
         let stored = upload.failure.take().map_or(exported, Err).and_then(|exported| {
             let (objects, stored_bytes) = upload.finish()?;
-            self.check_upload(folder, (objects, stored_bytes), last_write)?;
+            let stream = Stream { folder: folder.to_owned(), object_bytes, objects };
+            self.through(self.store.persistent()).check_upload(&stream, stored_bytes, last_write)?;
+            self.renew_sign();
             Ok(Manifest {
                 version: VERSION,
                 disk: disk.name.clone(),
@@ -239,16 +269,14 @@ impl Backups<'_> {
         stored.inspect_err(|_| upload.abandon())
     }
 
-    fn check_upload(&self, folder: &str, sent: (u64, u64), last_write: SystemTime) -> Result<()> {
-        let mut found = (0, 0);
-        self.store.persistent().list(folder, |object| found = (found.0 + 1, found.1 + object.size))?;
-        if found != sent || last_write.elapsed().is_ok_and(|pause| pause > MAX_PAUSE) {
-            let cause =
-                format!("{folder} has {} of {} objects, or the runner was paused for a day", found.0, sent.0);
-            return Err(
-                Problem::new(Kind::Conflict, "upload_lost", "the upload cannot be relied on").because(cause)
-            );
+    fn check_upload(&self, stream: &Stream, stored_bytes: u64, last_write: SystemTime) -> Result<()> {
+        let lost = Problem::new(Kind::Conflict, "upload_lost", "the upload cannot be relied on");
+        match self.check_stream(stream, stored_bytes, &mut self.list_streams(&stream.folder)?) {
+            Err(problem) if problem.code == DAMAGED => Err(Problem { cause: problem.cause, ..lost }),
+            Ok(()) if last_write.elapsed().is_ok_and(|pause| pause > MAX_PAUSE) => {
+                Err(lost.because("the runner was paused for a day"))
+            }
+            outcome => outcome,
         }
-        Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
@@ -13,9 +14,11 @@ use crate::config::{Bucket, Config};
 use crate::keys::Keys;
 use crate::layout::SIGNS;
 use crate::objects::WRONG_KEY;
-use crate::store::{Store, no_store};
-use crate::{Backups, Result, Watcher, file_error};
+use crate::store::{NO_STORE, Store, is_unknown, no_store};
+use crate::{Backups, Result, Watcher, file_error, now};
 
+/// In seconds. A bucket's rules count in days.
+const SIGN_PAUSE: u64 = 3600;
 const FIRST_POLICY: &str = r#"
 [policy.nightly]
 label = "backup=nightly"
@@ -44,9 +47,23 @@ pub struct Place<'a> {
 
 impl Place<'_> {
     /// The store as the configuration names it.
-    pub(crate) fn absolute(&self) -> Result<String> {
+    pub fn absolute(&self) -> Result<String> {
         if self.store.contains("://") {
             return Ok(self.store.to_owned());
+        }
+        let path = Path::new(self.store);
+        let first = self.store.split('/').next().unwrap_or_default();
+        let lacks_parent =
+            path.is_relative() && path.parent().is_some_and(|it| !Path::new(".").join(it).is_dir());
+        // As NFS, ssh, SMB or a browser write a place on another host, or with a `~` that no shell has replaced.
+        if first.contains([':', '\\'])
+            || first.starts_with('~')
+            || self.store.starts_with("//")
+            || lacks_parent
+        {
+            let message = format!("{} is neither a bucket nor a folder of this host", self.store);
+            return Err(Problem::new(Kind::Invalid, "bad_store", message)
+                .next("write s3://BUCKET/PREFIX, or mount the share and give its folder's full path"));
         }
         Ok(std::path::absolute(self.store)
             .map_err(file_error(self.store.as_ref()))?
@@ -75,12 +92,14 @@ pub(crate) fn create_config(
     }
     let (store, Place { s3, key, .. }) = (place.absolute()?, place);
     let key_path = path.with_extension("key");
-    let (keys, copy) = match key {
-        NewKey::Generated { copy } => (Keys::generate(), copy),
-        NewKey::From(file) => (Keys::load(file)?, None),
-    };
     // The operator may have put the store's key where it belongs.
     let is_in_place = matches!(key, NewKey::From(file) if is_same_file(file, &key_path));
+    let has_new_key = matches!(key, NewKey::Generated { .. });
+    let (keys, copy) = match key {
+        NewKey::Generated { copy } => (Keys::generate(), copy),
+        NewKey::From(file) if is_in_place => (Keys::load_own(file)?, None),
+        NewKey::From(file) => (Keys::load(file)?, None),
+    };
     let new_keys = Vec::from_iter((!is_in_place).then_some(&*key_path).into_iter().chain(copy));
     if let Some(file) = [path].iter().chain(&new_keys).find(|file| file.symlink_metadata().is_ok()) {
         return Err(Problem::new(
@@ -90,7 +109,7 @@ pub(crate) fn create_config(
         )
         .next("edit the configuration, or name a new one with --backup-config"));
     }
-    if !store.contains("://") {
+    if has_new_key && !store.contains("://") {
         let folder = PathBuf::from(&store);
         fs::create_dir_all(&folder)
             .and_then(|()| paddock_durable::sync_name(&folder))
@@ -105,10 +124,11 @@ pub(crate) fn create_config(
         store: Store::open_unprepared(&config)?,
         config: Arc::new(config),
         keys: Arc::new(keys),
+        signed: Arc::default(),
         watcher,
     };
     let text = text + &tables(&backups)?;
-    let needs_sign = backups.may_join(matches!(key, NewKey::Generated { .. }))?;
+    let needs_sign = backups.may_join(has_new_key)?;
 
     let mut files =
         Vec::from_iter(new_keys.into_iter().map(|file| (file.to_owned(), backups.keys.to_text())));
@@ -120,7 +140,7 @@ pub(crate) fn create_config(
     let mut written = Vec::new();
     let mut outcome = files.iter().try_for_each(|(file, text)| create_secret(file, text, &mut written));
     if outcome.is_ok() && needs_sign {
-        outcome = backups.put_sealed(&format!("{SIGNS}/{:016x}", rand::random::<u64>()), &[]);
+        outcome = backups.put_sign();
     }
     if outcome.is_err() {
         for file in written {
@@ -133,7 +153,7 @@ pub(crate) fn create_config(
 /// Notes that the operator has a copy of the keys, if this file is one.
 pub fn check_key(config: &Path, copy: &Path) -> Result<()> {
     let path = Config::load(config)?.key;
-    let keys = Keys::load(&path)?;
+    let keys = Keys::load_own(&path)?;
     let refused = Problem::new(Kind::Invalid, "no_copy", format!("{} is no copy of the key", copy.display()))
         .next(format!(
             "copy {} to a place that outlasts this host, fetch it back, and check that",
@@ -158,6 +178,10 @@ impl Backups<'_> {
         match self.check_store() {
             Ok(()) => Ok(false),
             Err(problem) if problem.code == "store" => Err(problem),
+            // A sign in a bare mount point would let every later backup go there while the share is not mounted.
+            Err(problem) if problem.code == NO_STORE && !has_backups && !has_new_key => {
+                Err(problem.next("mount it, or correct its name; to begin a new store, leave out --key"))
+            }
             // A store that has no backups yet can begin again.
             Err(_)
                 if !has_backups
@@ -185,9 +209,26 @@ impl Backups<'_> {
         self.store.list(SIGNS, |object| signs.push(object.location.to_string()))?;
         let mut outcome = Err(no_store(&self.config.store));
         for sign in signs {
-            outcome = outcome.or_else(|_| self.get_sealed(&sign, 0).map(drop));
+            outcome = self.get_sealed(&sign, 0).map(drop);
+            if outcome.as_ref().err().is_none_or(is_unknown) {
+                break;
+            }
         }
         outcome
+    }
+
+    fn put_sign(&self) -> Result<()> {
+        self.put_sealed(&format!("{SIGNS}/{}", self.keys.fingerprint()), &[])
+    }
+
+    /// A bucket's rule for old objects would otherwise expire or archive the sign, and so stop all backups.
+    pub(crate) fn renew_sign(&self) {
+        let due = |last: u64| (last.abs_diff(now()) > SIGN_PAUSE).then(now);
+        if self.signed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, due).is_ok()
+            && let Err(problem) = self.put_sign()
+        {
+            self.watcher.remark(&format!("the store's sign was not renewed: {problem}"));
+        }
     }
 
     /// Backups whose only key is on the host that has failed are of no use.

@@ -10,7 +10,7 @@ use paddock_admin_types::{BackupReport, Disk};
 use serde::Serialize;
 
 use crate::config::{MAX_CLOCK_SKEW, Policy, Shard};
-use crate::schedule::snapshots_of;
+use crate::schedule::{snapshot_name, snapshots_of};
 use crate::select::PARALLEL_REQUESTS;
 use crate::send::source_of;
 use crate::{Backups, Cluster, Result, digest, in_parallel, now};
@@ -192,7 +192,12 @@ fn is_believable(time: u64) -> bool {
 
 fn judge(name: &str, policy: &Policy, disk: &Disk, newest: Option<u64>) -> DiskStatus {
     let snapshots = snapshots_of(disk, name);
+    // Its name shows that a snapshot from just before a due time is still that of the period before.
+    let is_late = |time| {
+        snapshots.iter().any(|it| it.created == time && it.name == snapshot_name(name, policy.last_due(time)))
+    };
     let due = match (newest.filter(|&time| is_believable(time)), snapshots.first()) {
+        (Some(time), _) if is_late(time) => policy.next_due(time),
         (Some(time), _) => policy.period_of(time) + policy.every,
         (None, Some(first)) if is_believable(first.created) => first.created,
         (None, Some(_)) => 0,

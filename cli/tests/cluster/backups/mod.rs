@@ -1,11 +1,13 @@
 //! Full backups, diffs and raw images through pipes.
 
 mod executioner;
+mod faulty;
 mod mirrors;
 mod points;
 mod policies;
 mod s3;
 mod settings;
+mod stores;
 mod surprises;
 
 use std::fs;

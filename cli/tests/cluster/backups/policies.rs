@@ -121,7 +121,7 @@ fn retention_deletes_only_whole_chains_and_only_the_policy_s_own_snapshots_and_p
 
     assert_eq!(nights.snapshots(), [7, 8]);
     assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 4);
-    assert_eq!(objects(&rig, "").len(), 1 + 3 * 4, "a sign, and four points");
+    assert_eq!(objects(&rig, "").len(), 2 + 3 * 4, "a sign, the newest point's name, and four points");
     assert!(restored(&rig, "vm") == nights.guest.image);
 }
 
@@ -385,6 +385,27 @@ fn the_service_takes_a_vm_s_disks_at_one_moment_under_a_guest_that_writes_both()
     let [data, log] =
         ["data2", "log2"].map(|disk| u64::from_le_bytes(contents(&rig, disk)[..8].try_into().unwrap()));
     assert!(log > 0 && (log..=log + 1).contains(&data), "{data} and {log}");
+}
+
+#[test]
+fn the_disks_of_a_stalled_pool_keep_no_other_pool_s_from_their_points() {
+    let rig = small_cluster(1);
+    let default_pool = rig.nodes();
+    rig.run(&format!("dev add --nodes 3 --pool slow --dir {}", rig.dir().display()));
+    rig.settle();
+    init(&rig);
+    set_policy(&rig, "every = '1s'\nsnapshots = 2\nbackups = 9");
+    for disk in ["a", "b", "c"] {
+        rig.run(&format!("disk create {disk} 1M --pool slow --label backup=yes"));
+        rig.client(disk).write(0, &[1; 512]).unwrap();
+    }
+    rig.run("disk create vm 1M --label backup=yes");
+    let nodes = rig.nodes();
+    rig.stop(&Vec::from_iter(nodes.iter().filter(|it| !default_pool.contains(it)).map(|it| &**it))).unwrap();
+
+    let _runner = Background::spawn(rig.command("backup run").stderr(Stdio::null()));
+
+    until("the healthy pool's disk has a point", || !points(&rig, "vm").is_empty());
 }
 
 #[test]

@@ -8,6 +8,7 @@ use paddock_admin_types::{Disk, Problem, Snapshot};
 use paddock_backup::{Backups, Cluster, Exported, Watcher};
 use paddock_diff::{Changes, Check, Checksum, Diff, Full, Header, Writer};
 
+use super::faulty::FaultyStore;
 use super::points::{init, objects, points, refused, restored};
 use super::policies::{Nights, await_next_second, set_policy};
 use super::{MIB, bash, contents};
@@ -45,8 +46,7 @@ fn a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part() {
     let said = refused(&rig, "backup restore --group web --suffix 2", "group_incomplete");
 
     assert!(said.contains("lacks data") && rig.admin().disk("os2").is_err(), "{said}");
-    let time = said.split("--at ").nth(1).unwrap().split(' ').next().unwrap();
-    assert_eq!(restored_disks(&rig, &format!("--suffix 2 --at {time}")), ["os2"]);
+    assert_eq!(restored_disks(&rig, "--suffix 2 --without data"), ["os2"]);
 }
 
 #[test]
@@ -60,6 +60,122 @@ fn a_policy_that_has_only_a_part_of_a_group_does_not_pass_for_all_of_it() {
     rig.run("backup run --once");
 
     assert_eq!(restored_disks(&rig, "--suffix 2"), ["os2", "data2"]);
+}
+
+#[test]
+fn a_moment_that_lacks_a_disk_of_its_vm_is_restored_only_without_that_disk_by_name() {
+    let rig = small_cluster(1);
+    stored_vm(&rig);
+    let lacks = |disk: &str| {
+        let said = refused(&rig, "backup restore --group web --suffix 2", "group_incomplete");
+        assert!(said.contains(&format!("lacks {disk}\"")), "{said}");
+    };
+    for _ in 0..2 {
+        await_next_second();
+        rig.run("backup now os --group web");
+        lacks("data");
+    }
+    rig.run("disk create scratch 1M --label vm=web");
+    set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 9");
+    await_next_second();
+    rig.run("backup run --once");
+    lacks("scratch");
+
+    assert_eq!(restored_disks(&rig, "--suffix 2 --without scratch"), ["os2", "data2"]);
+
+    let labels = rig.admin().disk("os2").unwrap().labels;
+    assert!(labels.contains_key("backup") && !labels.contains_key("vm"), "a copy joins no group: {labels:?}");
+}
+
+#[test]
+fn a_group_restore_that_fails_leaves_none_of_its_disks() {
+    let rig = small_cluster(1);
+    stored_vm(&rig);
+    fs::remove_file(objects(&rig, "_data").pop().unwrap()).unwrap();
+
+    refused(&rig, "backup restore --group web --suffix 2", "backup_damaged");
+
+    assert_eq!(rig.admin().disks().unwrap().len(), 2);
+}
+
+#[test]
+fn a_group_restore_takes_the_later_of_two_moments_of_one_second() {
+    let rig = small_cluster(1);
+    init(&rig);
+    set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 9");
+    let config = fs::read_to_string(rig.dir().join("backup.toml")).unwrap();
+    fs::write(rig.dir().join("earlier.toml"), config.replace("nightly", "weekly")).unwrap();
+    rig.run("disk create vm 1M --label backup=yes --label vm=web");
+    // The later snapshot has the name that sorts first.
+    let name = |policy, number| format!("auto.{policy}.2999{number:04}T000000Z");
+    let mut number = 0;
+    until("two snapshots fall into one second", || {
+        number += 1;
+        let [.., earlier, later] = &["weekly", "nightly"].map(|policy| {
+            rig.admin().snapshot("vm", &name(policy, number)).unwrap().snapshots.pop().unwrap().created
+        });
+        earlier == later
+    });
+    succeed(&mut bash(
+        &rig,
+        "paddock backup run --once --backup-config earlier.toml; paddock backup run --once",
+    ));
+
+    let restored: serde_json::Value = rig.json("backup restore --group web --suffix 2");
+
+    assert_eq!(restored[0]["from"]["snapshot"], name("nightly", number));
+}
+
+#[test]
+fn another_cluster_s_newer_points_are_not_passed_over() {
+    let (rig, other) = (small_cluster(1), small_cluster(1));
+    let key = init(&rig);
+    other.run(&format!("backup init {} --key {}", rig.dir().join("store").display(), key.display()));
+    for site in [&rig, &other] {
+        site.run("disk create vm 1M");
+        await_next_second();
+        site.run("backup now vm --group web");
+    }
+
+    for line in ["backup restore vm --as copy", "backup restore --group web --suffix 2"] {
+        refused(&rig, line, "ambiguous");
+        rig.run(&format!("{line} --cluster {}", rig.admin().cluster()));
+        other.run(line);
+    }
+}
+
+#[test]
+fn a_name_that_has_passed_to_another_disk_neither_restores_nor_forgets_the_first() {
+    let rig = small_cluster(1);
+    init(&rig);
+    rig.run("disk create draft 1M");
+    rig.run("backup now draft");
+    rig.run("disk rename draft ledger");
+    refused(&rig, "backup forget draft --yes", "renamed");
+    rig.run("disk create draft 1M");
+
+    refused(&rig, "backup restore draft --as copy", "ambiguous");
+    refused(&rig, "backup forget draft --yes", "renamed");
+
+    rig.run("backup restore ledger --as copy");
+}
+
+#[test]
+fn a_standby_s_disks_are_not_stored_as_one_moment() {
+    let (source, standby, store) = (small_cluster(1), small_cluster(1), FaultyStore::start());
+    for disk in ["data", "log"] {
+        source.run(&format!("disk create {disk} 1M --label mirror=dr --label vm=db"));
+    }
+    store.prepare(&source, "mirror enable dr --label mirror=dr --group-by vm --store");
+    store.prepare(
+        &standby,
+        &format!("mirror follow dr --key {} --store", source.dir().join("mirror.key").display()),
+    );
+    source.run("mirror run --once");
+    standby.run("mirror run --once");
+    init(&standby);
+
+    refused(&standby, "backup now data log --group db", "standby");
 }
 
 #[test]

@@ -111,7 +111,6 @@ pub(crate) fn is_of_store(problem: &Problem) -> bool {
 }
 
 /// Whether the store gave no answer that counts. A write or a deletion may have been made all the same.
-#[allow(dead_code, reason = "its first callers follow")]
 pub(crate) fn is_unknown(problem: &Problem) -> bool {
     problem.code == FAILED && problem.kind == Kind::TimedOut
 }
@@ -274,6 +273,13 @@ impl Store {
         deleted.and_then(|()| self.delete(names))
     }
 
+    /// For a listing that contradicts what is known of the folder.
+    pub(crate) fn outdated(&self, folder: &str, how: impl std::fmt::Display) -> Problem {
+        let cause = format!("the listing is old or incomplete: {how}");
+        let problem = self.remote.explain("list", folder, Failure::Unknown(cause));
+        problem.next("try again, and turn off any cache of listings before the store")
+    }
+
     fn call<T, F: Future<Output = Try<T>>>(&self, verb: &str, what: &str, once: impl Fn() -> F) -> Result<T> {
         let outcome = self.runtime.block_on(self.remote.persist(once));
         outcome.map_err(|failure| self.remote.explain(verb, what, failure))
@@ -368,4 +374,56 @@ impl Drop for Threads {
 /// Refuses a name that would lead out of the store.
 fn parse(name: &str) -> Try<Path> {
     Path::parse(name).map_err(|error| Failure::Refused { cause: error.to_string(), next: "correct the name" })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn store_in(folder: &tempfile::TempDir) -> Store {
+        fs::create_dir(folder.path().join(SIGNS)).unwrap();
+        let config = Config::parse("store = '.'\nkey = 'key'", &folder.path().join("backup.toml")).unwrap();
+        Store::open(&config).unwrap().within(Duration::from_millis(300))
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_examined_fails_its_listing_and_is_not_absent() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_in(&folder);
+        std::os::unix::fs::symlink("loop", folder.path().join("_store/loop")).unwrap();
+
+        assert!(is_unknown(&store.list(SIGNS, drop).unwrap_err()));
+        assert!(is_unknown(&store.find("_store/loop", 1).unwrap_err()));
+    }
+
+    #[test]
+    fn a_folder_that_has_been_unmounted_lacks_nothing_and_takes_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_in(&folder).within(LONGEST_TRY);
+        assert_eq!(store.find("a/b", 1).unwrap(), None);
+        fs::remove_dir(folder.path().join(SIGNS)).unwrap();
+
+        let (found, deleted) = (store.find("a/b", 1).map(drop), store.delete(vec!["a/b".to_owned()]));
+        for outcome in [found, deleted, store.list("a", drop), store.put("a/b", Vec::new())] {
+            assert_eq!(outcome.unwrap_err().code, NO_STORE);
+        }
+    }
+
+    #[test]
+    fn a_folder_that_never_answers_holds_up_neither_a_call_nor_the_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_in(&folder);
+        assert!(
+            std::process::Command::new("mkfifo")
+                .arg(folder.path().join("silent"))
+                .status()
+                .unwrap()
+                .success()
+        );
+
+        assert!(is_unknown(&store.get("silent", 1).unwrap_err()));
+        drop(store);
+    }
 }

@@ -1,0 +1,8 @@
+# Tests that changed with the cures of the backups' store and groups
+
+The author of the change wrote this. No limit, timing, workload or seed changed.
+
+| Test | The change |
+| --- | --- |
+| two that count a store's objects | They count one more, the disk's object under `_newest`. |
+| `a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part` | It gets the one disk with `--without`, and not with `--at`. That moment lacks a disk of the previous one, so `--at` alone is now refused too. |
