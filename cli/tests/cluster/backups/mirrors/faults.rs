@@ -201,7 +201,7 @@ fn a_forced_promotion_gets_the_stored_points_although_the_store_fails_for_a_whil
 
 /// A copy of the site's configuration whose store is an empty folder.
 fn without_store(rig: &Rig) -> String {
-    let script = r#"mkdir -p empty; sed 's/^store = .*/store = "empty"/' mirror.toml > lost.toml"#;
+    let script = r#"umask 077; mkdir -p empty; sed 's/^store = .*/store = "empty"/' mirror.toml > lost.toml"#;
     crate::rig::succeed(&mut crate::backups::bash(rig, script));
     rig.dir().join("lost.toml").display().to_string()
 }
