@@ -62,6 +62,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Object maps](object-maps.md) | How do discards, block status and clones of clones skip what is unwritten? |
 | [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |
 | [A node is whoever answers at its recorded address](address-rule.md) | How does a node tell another from a copy of it? |
+| [The contacts choose the history](learned-addresses.md) | When may a host use an address that it has learned? |
 | [Drives that were given up, and disks that may have lost data](given-up-drives.md) | What happens to a drive that was given up, and how does a disk say that it may have lost data? |
 | [Signed watermarks](signed-watermarks.md) | How is it noticed that two drives went back after their gateway has gone? |
 | [Lost changes](lost-changes.md) | When does a forced quorum end every attachment? |

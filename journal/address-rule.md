@@ -40,4 +40,4 @@ If both sides were forced, the one whose era began with the lower term still sto
 
 ## Cost
 
-Moving a node takes one command more. A node that was off while every node that it knows moved needs new `contacts`. So does a wiped node of a cluster that was ever forced or has moved a node, if all its contacts are gone.
+Moving a node takes one command more. A node that was off while every node that it knows moved needs new `contacts`. So did a wiped node of a cluster that was ever forced or has moved a node, if all its contacts were gone, until [every node kept the voters' addresses](learned-addresses.md).

@@ -145,3 +145,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [The test of the steps for separate hosts follows the new steps](steps-for-separate-hosts.md)
 - [Outranked writes](outranked-writes.md)
 - [A review of the tests that changed from 72b8e10f to a5422b00](review-after-72b8e10f.md)
+- [Tests that changed with learned addresses](learned-addresses.md)

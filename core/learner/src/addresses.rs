@@ -5,13 +5,17 @@
 //! link that a node has dialed counts only if it comes from where the log has that node, or from one of the receiver's
 //! contacts. Any other link carries nothing but a comparison of the two histories.
 //!
-//! The log has no address for a gateway, or for a host that is joining. Those count unless their history may be another.
+//! The log has no address for a gateway, or for a host that is joining. Those count unless their history may be another,
+//! which their [`Anchor`] shows. `paddock-contacts` explains that part of the rule.
 
+use paddock_contacts::Anchor;
 use paddock_membership::{Era, NAMED_ADDRESSES, State};
 use paddock_types::{NodeId, Origin, Peer, Position, Whereabouts};
 
+use crate::fork::Provenance;
+use crate::log::LogId;
 use crate::message::{Body, Request, Statement};
-use crate::{Learner, Message};
+use crate::{Learner, Message, Role};
 
 /// Judges a link that a node has dialed with a credential of this serial. `contacts` are the receiver's, without
 /// those that the cluster has left.
@@ -56,6 +60,33 @@ pub fn whereabouts(
     }
 }
 
+/// What a node that runs at `address` names as its anchor.
+pub fn anchor_of(state: &State, node: NodeId, address: &str) -> Anchor {
+    if is_misplaced(state, node, address) { Anchor::NOWHERE } else { last_change_of_address(state) }
+}
+
+/// Whether a node that runs at `address` may serve a client that has learned of it together with `anchor`.
+pub fn serves_anchor(state: &State, node: NodeId, address: &str, anchor: Anchor) -> bool {
+    !is_misplaced(state, node, address) && has_anchor(state, anchor)
+}
+
+/// Such a node is a copy, or has moved without that being recorded yet. Its log names the hosts that it has left.
+fn is_misplaced(state: &State, node: NodeId, address: &str) -> bool {
+    state.member(node).is_some_and(|member| member.address != address)
+}
+
+pub(crate) fn last_change_of_address(state: &State) -> Anchor {
+    let position = state.last_change_of_address;
+    let term = state.term_at(position).filter(|_| position > Position(0));
+    Anchor { position, term: term.unwrap_or_default() }
+}
+
+fn has_anchor(state: &State, Anchor { position, term }: Anchor) -> bool {
+    let has_other_term =
+        || state.has_other_term_at(position, term) || crate::fork::lacks(state, LogId { term, position });
+    position <= state.last_change_of_address && (term == 0 || !has_other_term())
+}
+
 /// The message must be dropped, and its link must carry nothing but this answer.
 pub struct Rebuff {
     pub answer: Option<Message>,
@@ -73,31 +104,60 @@ impl Learner {
         let is_alone = self.state().voters().len() == 1;
         let history = message.provenance.filter(|_| !self.ignores(from, message));
         let is_forked = history.is_some_and(|theirs| self.shows_fork(message, theirs, term_at));
-        let is_later_era = history.is_some_and(|it| Era::of_term(it.installed.term) > self.state().era());
-        // A copy of most voters needs no force, and then differs only in that its nodes have moved.
-        let is_unknown = matches!(from, Peer::Node(node) if self.state().member(node).is_none());
-        let has_moved = is_unknown && history.is_some_and(|it| it.last_change_of_address > self.position());
+        let is_stranger = history.is_some_and(|theirs| self.may_be_of_a_copy(from, theirs));
         match whereabouts {
             Whereabouts::InPlace => return None,
-            Whereabouts::Unrecorded if is_alone || !(is_forked || is_later_era || has_moved) => return None,
+            Whereabouts::Unrecorded if self.would_lead_astray(from, message) => {}
+            Whereabouts::Unrecorded if is_alone || !(is_forked || is_stranger) => return None,
             Whereabouts::Unrecorded | Whereabouts::Elsewhere => {}
         }
         if is_forked {
             self.report_fork(from);
         }
+        let probe = Request::Fetch { after: self.position(), subscribe: false };
         let mut answer: Option<Message> = match message.body {
             Body::Statement(Statement::Forked) => None,
             _ if is_forked => Some(Statement::Forked.into()),
             // Only the side that is ahead can see a fork. To answer more than its probes would never end.
-            Body::Request(Request::Fetch { after, .. }) if after > self.position() => {
-                Some(Request::Fetch { after: self.position(), subscribe: false }.into())
-            }
+            Body::Request(Request::Fetch { after, .. }) if after > self.position() => Some(probe.into()),
+            Body::Request(Request::Excerpt(ref it)) if it.position > self.position() => Some(probe.into()),
             _ => None,
         };
         if let Some(answer) = &mut answer {
             self.prepare(answer);
         }
         Some(Rebuff { answer })
+    }
+
+    /// Whether a process for which the log has no address may belong to a copy, although it shows no fork.
+    fn may_be_of_a_copy(&self, from: Peer, theirs: Provenance) -> bool {
+        let is_later_era = Era::of_term(theirs.installed.term) > self.state().era();
+        let member = if let Peer::Node(node) = from { self.state().member(node) } else { None };
+        match member {
+            // A successor was joined to this cluster by its operator, and may lead the era that they have forced.
+            Some(member) => is_later_era && theirs.serial <= member.serial,
+            // A copy of most voters needs no force, and then differs only in that its nodes have moved.
+            None => is_later_era || !has_anchor(self.state(), theirs.anchor()),
+        }
+    }
+
+    /// Whether the sender would follow this node's log to the original, which has no address to refuse it by.
+    fn would_lead_astray(&self, from: Peer, message: &Message) -> bool {
+        let is_new =
+            |node| self.state().member(node).is_none() && message.installed() == Some(LogId::default());
+        self.unrecorded_address().is_some()
+            && match from {
+                Peer::Gateway(_) => true,
+                Peer::Node(node) => is_new(node),
+            }
+    }
+
+    /// This node's address, while its log has another.
+    pub(crate) fn unrecorded_address(&self) -> Option<&str> {
+        let (Role::Node { address, .. }, node) = (&self.config().role, self.config().node()?) else {
+            return None;
+        };
+        is_misplaced(self.state(), node, address).then_some(address)
     }
 }
 

@@ -32,6 +32,7 @@ mod addresses;
 pub mod applied;
 pub mod codec;
 mod config;
+mod directory;
 mod drives;
 mod excerpt;
 mod fetcher;
@@ -48,7 +49,7 @@ mod quorum_status;
 mod registration;
 mod vetting;
 
-pub use addresses::{Rebuff, whereabouts};
+pub use addresses::{Rebuff, anchor_of, serves_anchor, whereabouts};
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use drives::{Condition, Diagnosis, DriveStatus, RejoinRequest};
@@ -59,6 +60,7 @@ pub use liveness::{
 };
 pub use message::Message;
 pub use output::{Exit, Outbox, Output};
+pub use paddock_contacts::{Anchor, Learned};
 pub use quorum_status::{Heard, QuorumReport, QuorumStatus, RunningVoter, VoterState};
 
 /// The smallest number of voters that is more than half of `voters`.

@@ -32,7 +32,6 @@ mod node_control;
 mod replica;
 mod reports;
 mod request;
-mod seed_peers;
 mod workers;
 
 pub use control::{ControlEffect, ControlTask, NoContacts, Stop, ToControl};

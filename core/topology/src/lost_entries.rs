@@ -45,7 +45,12 @@ impl LostEntries {
 impl Topology {
     /// Whether this history is known to have an entry of another term at the position.
     pub fn has_other_term_at(&self, position: Position, term: u64) -> bool {
-        self.lost_entries.term_starts.get_prev(&position).is_some_and(|(_, &it)| it != term)
+        self.term_at(position).is_some_and(|it| it != term)
+    }
+
+    /// The term of this history's entry at the position, unless that is too long ago.
+    pub fn term_at(&self, position: Position) -> Option<u64> {
+        self.lost_entries.term_starts.get_prev(&position).map(|(_, &term)| term)
     }
 
     /// Whether the drive may rejoin with a store that relies on this entry.

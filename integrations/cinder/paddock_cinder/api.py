@@ -42,6 +42,8 @@ class Api:
         self._config = tomllib.loads(path.read_text())
         self._credential = path.parent / self._config["credential"]
         self._nodes: list[str] = self._config["nodes"]
+        # The history that the configured nodes have shown. Any other node serves only if it has that too.
+        self._anchor: str | None = None
         self._revoked: frozenset[Revocation] = frozenset()
 
     def socket_of(self, gateway: str) -> str | None:
@@ -109,6 +111,9 @@ class Api:
         self, tls: ssl.SSLContext, node: str, method: str, path: str, body: str | None, headers: dict[str, str]
     ) -> tuple[Identity, int, Any]:
         host, port = node.rsplit(":", 1)
+        is_configured = node in self._config["nodes"]
+        if self._anchor and not is_configured:
+            headers = {**headers, "Paddock-Anchor": self._anchor}
         with (
             socket.create_connection((host.strip("[]"), int(port)), CONNECT_SECONDS) as plain,
             tls.wrap_socket(plain, server_hostname=NODE_NAME) as stream,
@@ -124,6 +129,8 @@ class Api:
             with connection.getresponse() as response:
                 answer = json.loads(response.read() or "null")
         if response.status == http.HTTPStatus.OK:
+            if is_configured:
+                self._anchor = response.getheader("Paddock-Anchor", self._anchor)
             voters = response.getheader("Paddock-Nodes", "").split()
             # Those that have answered last come first, so that a node that is down delays only one request.
             wanted = [*voters, *self._config["nodes"]]

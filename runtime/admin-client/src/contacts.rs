@@ -2,31 +2,64 @@
 //!
 //! A configuration that was written on a cluster's first day lists one node. Every response lists the voters, and
 //! a file caches their addresses, so that commands still work when that first node is away or long gone.
+//! `paddock-contacts` explains how such an address is kept from leading to another history.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
+use paddock_contacts::{Anchor, Learned};
+
 pub(crate) struct Contacts {
+    configured: Vec<String>,
     /// Where listed addresses are saved. Without it, only the configured addresses are tried.
     cache_file: Option<PathBuf>,
     /// The node that answered last comes first.
     addresses: Mutex<Vec<String>>,
-    /// The voters' addresses, as in the file.
-    voters: Mutex<String>,
+    history: Mutex<History>,
+}
+
+struct History {
+    /// As in the file.
+    voters: Learned,
+    /// The file is of an earlier release, or names other contacts.
+    is_outdated: bool,
+    anchor: Anchor,
+    /// A configured node has answered from its recorded address.
+    is_chosen: bool,
 }
 
 impl Contacts {
-    pub(crate) fn new(mut addresses: Vec<String>, cache_file: Option<PathBuf>) -> Self {
-        let voters = cache_file.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
-        add_new(&mut addresses, &voters);
-        Self { cache_file, addresses: Mutex::new(addresses), voters: Mutex::new(voters) }
+    pub(crate) fn new(configured: Vec<String>, cache_file: Option<PathBuf>) -> Self {
+        let text = cache_file.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+        let (voters, mut addresses) = (Learned::from_file(&text, &configured, &[]), configured.clone());
+        add_new(&mut addresses, &voters.addresses);
+        let (anchor, is_outdated) = (voters.anchor, text != voters.to_file(&configured));
+        let history = Mutex::new(History { voters, is_outdated, anchor, is_chosen: false });
+        Self { configured, cache_file, addresses: Mutex::new(addresses), history }
     }
 
     /// How many voters the cluster had when it last answered, or 0 if that is not kept.
     pub(crate) fn known_voters(&self) -> usize {
-        locked(&self.voters).split_whitespace().count()
+        locked(&self.history).voters.addresses.len()
+    }
+
+    /// What a request to this address must show. A configured node needs nothing, since it chooses the history.
+    pub(crate) fn anchor_for(&self, address: &str) -> Option<Anchor> {
+        (!self.is_configured(address)).then(|| locked(&self.history).anchor)
+    }
+
+    /// Call this with the anchor of every response. Among configured nodes, one that has moved counts least.
+    pub(crate) fn heard(&self, address: &str, anchor: Anchor) {
+        let (mut history, is_in_place) = (locked(&self.history), anchor != Anchor::NOWHERE);
+        if self.is_configured(address) && (is_in_place || !history.is_chosen) {
+            (history.anchor, history.is_chosen) = (anchor, is_in_place);
+        }
+    }
+
+    fn is_configured(&self, address: &str) -> bool {
+        self.configured.iter().any(|it| it == address)
     }
 
     pub(crate) fn in_order(&self) -> Vec<String> {
@@ -44,21 +77,22 @@ impl Contacts {
         addresses.rotate_left(place);
     }
 
-    /// Also tries the addresses in `named` from now on, which are separated by spaces. Any node may name them.
-    pub(crate) fn add(&self, named: &str) {
+    /// Also tries these addresses from now on. Any node may name them.
+    pub(crate) fn add(&self, named: &Learned) {
         if self.cache_file.is_some() {
-            add_new(&mut self.addresses(), named);
+            add_new(&mut self.addresses(), &named.addresses);
         }
     }
 
     /// Like [`Self::add`], and saves them as the voters. The node that names them must be believed.
-    pub(crate) fn set_voters(&self, named: &str) {
-        self.add(named);
-        let mut voters = locked(&self.voters);
-        if let Some(path) = self.cache_file.as_ref().filter(|_| !named.is_empty() && voters.trim() != named) {
-            named.clone_into(&mut voters);
+    pub(crate) fn set_voters(&self, named: Learned) {
+        self.add(&named);
+        let mut history = locked(&self.history);
+        let is_new = !named.addresses.is_empty() && (history.voters != named || history.is_outdated);
+        if let Some(path) = self.cache_file.as_ref().filter(|_| is_new) {
             // The folder may well be read-only.
-            _ = remember(path, named);
+            _ = remember(path, &named.to_file(&self.configured));
+            (history.voters, history.is_outdated) = (named, false);
         }
     }
 
@@ -73,19 +107,19 @@ pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// The list is needed most after a blackout, so a power cut must not leave the file empty. Each process
 /// writes a temporary file of its own, because several commands may run at once.
-fn remember(path: &Path, named: &str) -> io::Result<()> {
+fn remember(path: &Path, text: &str) -> io::Result<()> {
     let draft = path.with_extension(std::process::id().to_string());
     let mut file = File::create(&draft)?;
-    writeln!(file, "{named}")?;
+    file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(&draft, path)
 }
 
 /// Appends those of the addresses in `named` that are not known yet.
-fn add_new(addresses: &mut Vec<String>, named: &str) {
-    for address in named.split_whitespace() {
-        if !addresses.iter().any(|known| known == address) {
-            addresses.push(address.to_owned());
+fn add_new(addresses: &mut Vec<String>, named: &[String]) {
+    for address in named {
+        if !addresses.contains(address) {
+            addresses.push(address.clone());
         }
     }
 }

@@ -17,8 +17,10 @@ use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::{HttpConnector, capture_connection};
 use hyper_util::rt::TokioExecutor;
+use paddock_admin_types::{ANCHOR_HEADER, OTHER_HISTORY};
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODE_SIGNATURE_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
+use paddock_contacts::{Anchor, Learned};
 use paddock_credentials::{
     Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, SignedRequest, Testimony,
 };
@@ -50,7 +52,7 @@ pub(crate) struct Transport {
     node: Option<Credential>,
     http: Http,
     revoked: Arc<RevokedNodes>,
-    /// The nodes that are asked who is revoked.
+    /// The nodes that are asked who is revoked. They also choose the history that any other node must have.
     witnesses: Arc<Contacts>,
     /// When they were last asked, and whether two of them agreed.
     last_inquiry: Mutex<Option<(Instant, bool)>>,
@@ -201,7 +203,7 @@ impl Transport {
             .ok()?;
         let response = with_whole_body(response).await.ok()?;
         let KnownCredentials { revocations, min_bases, .. } = serde_json::from_slice(response.body()).ok()?;
-        self.witnesses.add(voters_named(&response));
+        self.witnesses.add(&voters_named(&response));
         Some((witness.get()?.clone(), nodes_among(&revocations, &min_bases)))
     }
 
@@ -296,6 +298,9 @@ impl Transport {
         let (status, body) = (response.status(), response.body());
         let answer = if status.is_success() { Ok(body.clone()) } else { Err(refusal(address, status, body)) };
         match answer {
+            Err(problem) if problem.code == OTHER_HISTORY => {
+                Err(NodeFailure::NoResponse(format!("{address}: {}", problem.message)))
+            }
             Err(problem) if problem.kind == Kind::Unreachable => Err(NodeFailure::CannotServe(problem)),
             answer => {
                 contacts.promote(address);
@@ -346,6 +351,9 @@ impl Transport {
             let key = format!("{:032x}", request.idempotency_key);
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, key).header(SEEN_HEADER, seen);
         }
+        if let Some(anchor) = self.witnesses.anchor_for(address) {
+            builder = builder.header(ANCHOR_HEADER, anchor.to_string());
+        }
         let (caller, method) = (self.credential.identity(), request.method.as_str());
         let signed = SignedRequest { caller, method, path: &path, body: &request.body };
         if let Some(node) = self.node.as_ref().filter(|_| request.needs_no_quorum())
@@ -360,10 +368,14 @@ impl Transport {
             let _taken = is_connected.then(|| progress.taken());
             std::future::pending::<Infallible>().await
         };
-        tokio::select! {
-            response = http.request(request) => Ok(response?),
+        let response = tokio::select! {
+            response = http.request(request) => response?,
             never = note_taking => match never {},
+        };
+        if let Some(anchor) = anchor_named(&response) {
+            self.witnesses.heard(address, anchor);
         }
+        Ok(response)
     }
 }
 
@@ -374,8 +386,15 @@ async fn with_whole_body(
     Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
 }
 
-fn voters_named(response: &Response<Bytes>) -> &str {
-    response.headers().get(NODES_HEADER).and_then(|named| named.to_str().ok()).unwrap_or_default()
+fn voters_named(response: &Response<Bytes>) -> Learned {
+    let named = response.headers().get(NODES_HEADER).and_then(|named| named.to_str().ok());
+    let addresses = named.unwrap_or_default().split_whitespace().map(str::to_owned).collect();
+    Learned { addresses, anchor: anchor_named(response).unwrap_or_default() }
+}
+
+/// Release 0.4.0 names none.
+fn anchor_named<B>(response: &Response<B>) -> Option<Anchor> {
+    response.headers().get(ANCHOR_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 fn nodes_among(revocations: &[Revocation], min_bases: &BTreeMap<String, u64>) -> Vec<RevokedNode> {

@@ -76,6 +76,10 @@ pub const NODE_SIGNATURE_HEADER: &str = "paddock-node-signature";
 /// A header on every response, with the voters' addresses separated by spaces. It tells a client which other
 /// nodes to try.
 pub const NODES_HEADER: &str = "paddock-nodes";
+/// A header on every response, which names the node's history. A client sends it to each node that is not in its
+/// configuration, and a node of another history refuses the request with [`OTHER_HISTORY`].
+pub const ANCHOR_HEADER: &str = "paddock-anchor";
+pub const OTHER_HISTORY: &str = "other_history";
 /// The most disks that one request may create.
 pub const MAX_DISKS_PER_BATCH: usize = 1000;
 

@@ -188,7 +188,7 @@ impl<M: ControlMachine> ControlThread<M> {
                 }
                 ControlEffect::Storage(effect) => self.node().store(&self.plane, effect),
                 ControlEffect::Install(view) => self.install(view),
-                ControlEffect::SaveSeedPeers(addresses) => self.node().save_seed_peers(&addresses),
+                ControlEffect::SaveLearned(learned) => _ = self.plane.learned.send_replace(learned),
                 ControlEffect::Committed { id, position, outcome } => {
                     for answer in self.submitted.remove(&id).unwrap_or_default() {
                         _ = answer.send((position, outcome.clone()));

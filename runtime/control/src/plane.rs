@@ -8,14 +8,14 @@ use std::time::Duration;
 use paddock_client::{Environment, Ordered};
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
-use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus, Role};
+use paddock_learner::{Config, HeardNote, HeartbeatNote, Learned, QuorumStatus, Role};
 use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
     ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl, ToLiveness,
 };
 use paddock_types::{Answered, DriveId, Epoch, GatewayId, Position, Time};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::control::ControlInput;
 use crate::liveness::LivenessInput;
@@ -30,6 +30,8 @@ pub struct ControlPlane<M: ControlMachine> {
     pub clock: Clock,
     pub endpoint: Arc<Endpoint>,
     pub views: Arc<Views>,
+    /// What the host should keep for its next start. It has no addresses until there is something to keep.
+    pub learned: watch::Sender<Learned>,
     pub(crate) node: Option<Box<dyn NodeDriver<M>>>,
     pub(crate) control: Arc<LoopHandle<ControlInput<M>>>,
     pub(crate) liveness: Arc<LoopHandle<LivenessInput>>,
@@ -54,8 +56,6 @@ pub struct Parts<'a, M: ControlMachine> {
 /// wait for a drive or for the replica.
 pub trait NodeDriver<M: ControlMachine>: Send + Sync {
     fn store(&self, plane: &Arc<ControlPlane<M>>, effect: M::StorageEffect);
-
-    fn save_seed_peers(&self, addresses: &[String]);
 
     fn rejoined(&self, drive: DriveId, opening: Session, epoch: Epoch);
 
@@ -104,6 +104,7 @@ impl<M: ControlMachine> ControlPlane<M> {
             clock,
             endpoint: Endpoint::with_residence(credential, source, residence_of(config), views.clone()),
             views,
+            learned: watch::Sender::default(),
             node,
             control: control_loop.handle(),
             liveness: liveness_loop.handle(),

@@ -65,6 +65,11 @@ impl FormerAddresses {
         self.sightings.iter().filter(|(_, it)| !it.is_recorded).map(|(address, _)| address.clone()).collect()
     }
 
+    /// The contacts with which this host has run before.
+    pub(crate) fn earlier_contacts(&self) -> Vec<String> {
+        self.saved.iter().flat_map(BTreeMap::keys).cloned().collect()
+    }
+
     pub(crate) fn without(&self, mut contacts: Vec<SocketAddr>) -> Vec<SocketAddr> {
         let former = self.all();
         contacts.retain(|it| !former.contains(&it.to_string()));

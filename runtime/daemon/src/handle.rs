@@ -46,6 +46,11 @@ impl Handle {
         self.0.plane.attachment()
     }
 
+    /// Where this node listens, which its log may not have yet.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.0.config.node.as_ref().map(|node| node.address)
+    }
+
     pub fn now(&self) -> Time {
         self.0.plane.clock.now()
     }

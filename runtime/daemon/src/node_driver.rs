@@ -13,7 +13,6 @@ use crate::DaemonError;
 use crate::drives::{DriveInput, Drives};
 use crate::log_thread::LogJob;
 use crate::notes::{ClockGuard, HeardNotes, TrailNote};
-use crate::seed_peers::SeedPeersFile;
 use crate::shutdown::Spawner;
 
 pub(crate) struct Node {
@@ -23,8 +22,6 @@ pub(crate) struct Node {
     pub(crate) heard: Arc<HeardNotes>,
     pub(crate) clock_guard: Arc<ClockGuard>,
     pub(crate) spawner: Spawner,
-    pub(crate) seed_peers: SeedPeersFile,
-    pub(crate) runtime: tokio::runtime::Handle,
 }
 
 impl NodeDriver<Control> for Node {
@@ -41,15 +38,6 @@ impl NodeDriver<Control> for Node {
                 });
             }
         }
-    }
-
-    fn save_seed_peers(&self, addresses: &[String]) {
-        let (file, addresses, runtime) = (self.seed_peers.clone(), addresses.to_vec(), self.runtime.clone());
-        run_aside("seed-peers", move || {
-            if !file.save(&addresses) {
-                runtime.spawn(file.retry(addresses));
-            }
-        });
     }
 
     fn rejoined(&self, drive: DriveId, opening: Session, epoch: Epoch) {

@@ -35,6 +35,8 @@ pub enum LinkError {
     TimedOut,
     #[error("the node's address is not known")]
     NoAddress,
+    #[error("the node has changed its address")]
+    Moved,
     #[error("the peer does not speak Paddock's protocol")]
     Malformed,
     #[error("the peer sent a frame that is not understood: {0}")]

@@ -51,6 +51,42 @@ fn a_node_without_a_quorum_does_not_join_a_forced_copy_whose_log_continues_its_o
     assert!(!site.run("disk list").contains("forced"));
 }
 
+/// The copy is of two nodes out of three, so it names the third at the original's address even once it is forced.
+#[test]
+fn the_commands_and_the_gateway_of_a_copy_never_reach_the_original() {
+    let mut site = Site::with_nodes(3);
+    site.add_gateway("g1");
+    site.run("disk create vm 4M");
+    site.client("g1", "vm").write(0, b"monday").unwrap();
+    site.run("wait --timeout 120s");
+    for host in ["g1", "n1", "n2", "n3"] {
+        site.stop(host);
+    }
+    let mut copy = copy_of(&site, &["n1", "n2"], &["n1", "n2"]);
+    succeed(Command::new("cp").arg("-a").arg(site.path("g1")).arg(copy.path("")));
+    let [old, new] = [&site, &copy].map(|it| it.scratch.path().display().to_string());
+    let file = copy.path("g1/gateway.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
+    let contacts = vec![address_of(&copy, "n1"), address_of(&copy, "n2")];
+    Config { contacts, ..Config::load(&file).unwrap() }.save(&file).unwrap();
+    for node in COPIED {
+        site.start("node", node);
+    }
+    site.run("wait --timeout 120s");
+
+    copy.start("gateway", "g1");
+    force(&mut copy, &["n1", "n2"]);
+    // Only the copy has this disk.
+    drop(copy.client("g1", "forced"));
+    assert!(copy.refusal("", "epochs --node n3").contains("lacks the history"));
+    copy.power_off("n1");
+    copy.power_off("n2");
+    assert!(copy.refusal("", "status").contains("no node answered"));
+
+    assert!(!site.run("disk list").contains("forced"));
+    assert_eq!(site.client("n3", "vm").read(0, 6).unwrap(), b"monday");
+}
+
 /// The nodes restart in between, and so are without a quorum when they first hear the copy.
 #[test]
 fn a_copy_at_an_address_that_is_still_a_contact_does_not_take_its_original_s_place() {

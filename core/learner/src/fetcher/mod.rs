@@ -83,15 +83,6 @@ impl Fetcher {
         self.subscription.voter(state, self.me, nth)
     }
 
-    /// Has the search ask the voters of a state that is not installed.
-    pub(crate) fn add_voters_to_contacts(&mut self, state: &State) {
-        for member in state.voters().filter_map(|voter| state.member(voter)) {
-            if !self.contacts.contains(&member.address) {
-                self.contacts.push(member.address.clone());
-            }
-        }
-    }
-
     /// Finds out soon whether the source still answers.
     pub(crate) fn renew_subscription(&mut self, now: Time) {
         self.subscription.renew(now);

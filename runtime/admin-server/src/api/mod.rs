@@ -4,6 +4,7 @@
 
 mod addresses;
 mod allowances;
+mod anchors;
 mod attachments;
 mod audit;
 mod backup_reports;
@@ -44,12 +45,11 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use paddock_admin_types::NODES_HEADER;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Identity;
 use paddock_daemon::{AdminConnection, AdminListener, Handle, caller_of};
@@ -110,7 +110,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
             .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
             .layer(middleware::from_fn_with_state(cluster.clone(), scopes::guard))
             .layer(middleware::from_fn_with_state(place, allowances::guard))
-            .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
+            .layer(middleware::from_fn_with_state(handle.clone(), anchors::guard))
             .with_state(cluster);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
         let mut http = http1::Builder::new();
@@ -248,13 +248,4 @@ async fn refuse_revoked(
         );
     }
     Ok(next.run(request).await)
-}
-
-/// Tells the client where else to ask. The voters suit that purpose: they are few, they are spread over the
-/// zones, and the cluster replaces those that fail.
-async fn add_nodes_header(State(handle): State<Handle>, response: Response) -> impl IntoResponse {
-    let view = handle.view();
-    let addresses: Vec<&str> =
-        view.voters().filter_map(|voter| Some(view.member(voter)?.address.as_str())).collect();
-    ([(NODES_HEADER, addresses.join(" "))], response)
 }

@@ -79,6 +79,16 @@ impl Links {
         }
     }
 
+    /// Closes a link that was dialed to the node at another address.
+    pub(super) fn leave_former_address(&mut self, node: NodeId, address: SocketAddr) {
+        let route = self.routes.get(&Target::Node(node));
+        if let Some(id) =
+            route.filter(|it| it.address.is_some_and(|dialed| dialed != address)).and_then(|it| it.link)
+        {
+            self.close(id);
+        }
+    }
+
     pub(super) fn link_to(
         &mut self,
         target: Target,

@@ -164,6 +164,9 @@ impl Links {
         address: Option<SocketAddr>,
         encode: impl FnOnce(&mut Vec<u8>) -> Bytes,
     ) {
+        if let (Peer::Node(node), Some(address)) = (to, address) {
+            self.leave_former_address(node, address);
+        }
         let link = match (self.last_heard_on.get(&to), to) {
             (Some(&link), _) => link,
             (None, Peer::Node(node)) => self.link_to(Target::Node(node), address, Urgency::Now),
@@ -375,7 +378,7 @@ impl Links {
         Ok(())
     }
 
-    /// Closes the links of revoked peers, and judges again where the others come from.
+    /// Closes the links of revoked peers and those to former addresses, and judges again where the others come from.
     fn follow_directory(&mut self) {
         let changes = self.endpoint.directory_changes();
         if changes == self.directory_changes {
@@ -384,9 +387,18 @@ impl Links {
         self.directory_changes = changes;
         for id in BTreeSet::from_iter(self.entries.keys().copied()) {
             let entry = &self.entries[&id];
-            let Phase::Open { identity, .. } = &entry.phase else { continue };
+            let Phase::Open { identity, link, .. } = &entry.phase else { continue };
             if self.endpoint.directory().is_revoked(identity) {
                 self.fail(id, &LinkError::Revoked(identity.clone()));
+            } else if let Side::Dialed(target) = entry.side {
+                // In a copy of the cluster, the node's former address has the original, which ignores this link for good.
+                let recorded = target.node().and_then(|node| self.endpoint.directory().address(node));
+                if recorded
+                    .zip(link.socket.peer_addr().ok())
+                    .is_some_and(|(recorded, dialed)| recorded != dialed)
+                {
+                    self.fail(id, &LinkError::Moved);
+                }
             } else if entry.origin.is_some() {
                 let whereabouts = self.judge(identity, entry.origin.as_ref());
                 // A new link tells the dialer that its frames were lost, and keeps no route to the wrong host.

@@ -119,7 +119,7 @@ pub(crate) enum Effect {
     /// A replica of these slots has refused a request for lack of space, and its store is indeed full.
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
-    SaveSeedPeers(Vec<String>),
+    SaveLearned(paddock_consensus::Learned),
     Heard(paddock_consensus::HeardNote),
     /// Dials the node, only to learn whether its host refuses.
     Probe(NodeId),

@@ -24,7 +24,7 @@ impl Process {
                     Effect::Enqueue(Input::NodeControl(ToNodeControl::Encoded(snapshot.encode())))
                 }
                 ControlEffect::Install(view) => Effect::Install(view),
-                ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
+                ControlEffect::SaveLearned(learned) => Effect::SaveLearned(learned),
                 ControlEffect::Committed { .. } => continue,
                 ControlEffect::Rejoined { drive, opening, epoch } => {
                     Effect::Enqueue(Input::replica(drive, ToReplica::Rejoined { drive, opening, epoch }))
