@@ -148,6 +148,39 @@ fn waves_of_two_pools_may_overlap_unless_a_host_has_nodes_of_both() {
     assert!(matches!(begin(&mut cluster, &["s4"]), Err(Refusal::Unsafe(UnsafeToStop::Reserved { .. }))));
 }
 
+/// Gives the pool a node on the host of this one.
+fn share_host(cluster: &mut Cluster, pool: &str, name: &str, beside: &str) {
+    let zone = cluster.member(beside).zone.clone();
+    let arrival = cluster.arrival(name, &zone);
+    cluster
+        .arrive(Arrival { address: format!("{beside}:7402"), pool: Some(pool.into()), ..arrival })
+        .unwrap();
+}
+
+#[test]
+fn waves_of_two_pools_do_not_stop_two_zones_of_a_third_that_shares_their_hosts() {
+    let mut cluster = two_pools(3).with_pool("fast", 3, 3);
+    share_host(&mut cluster, "fast", "f4", "n1");
+    share_host(&mut cluster, "slow", "s4", "n3");
+    cluster.settle();
+    begin(&mut cluster, &["f4"]).unwrap();
+
+    assert!(matches!(begin(&mut cluster, &["s4"]), Err(Refusal::Unsafe(UnsafeToStop::Reserved { .. }))));
+    assert_eq!(begin(&mut cluster, &["n1"]), Ok(()), "that is on the host which is reserved already");
+}
+
+#[test]
+fn a_wave_is_refused_if_its_host_s_other_node_has_one_of_only_two_copies() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1).with_pool("slow", 3, 3);
+    share_host(&mut cluster, "slow", "s4", "n1");
+    cluster.stop("n2");
+    cluster.run_for(seconds(700));
+    assert_eq!(cluster.member("n2").state, MemberState::Out);
+
+    assert!(matches!(begin(&mut cluster, &["s4"]), Err(Refusal::Unsafe(UnsafeToStop::LosesQuorum { .. }))));
+    assert_eq!(begin(&mut cluster, &["s1"]), Ok(()));
+}
+
 #[test]
 fn the_plan_halves_the_zones_of_each_pool_that_has_none_to_spare() {
     let cluster = Cluster::new(4, 4).with_pool("slow", 6, 3);

@@ -1,6 +1,6 @@
 //! Pools: sets of nodes, each with slots of its own. No copy of a slot ever lies outside its pool (pool rule).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_placement::{PoolId, PoolSet};
 use paddock_state_base::{Feature, Format, Outcome, Refusal};
@@ -9,6 +9,8 @@ use paddock_types::{DriveId, NodeId, SlotId};
 use crate::{Intent, Member, MemberState, Topology};
 
 pub const POOLS: Feature = Feature::since(Format::FOURTH);
+/// A wave is checked together with the other pools' nodes on its hosts.
+const WAVES_OF_HOSTS: Feature = Feature::since(Format::FIFTH);
 
 /// The name of [`PoolId::DEFAULT`].
 pub const DEFAULT_POOL: &str = "default";
@@ -96,6 +98,16 @@ impl Topology {
         let others =
             running().filter(|it| it.pool != pool && it.host().is_some_and(|host| hosts.contains(host)));
         others.map(|it| it.pool).chain([pool]).collect()
+    }
+
+    /// The wave, and the nodes of other pools that a reboot of its hosts stops too.
+    pub(crate) fn with_nodes_of_same_hosts(&self, wave: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let named = wave.iter().map(|&node| self.expect_member(node)).filter(|_| self.has(WAVES_OF_HOSTS));
+        let pool_at = BTreeMap::from_iter(named.filter_map(|it| Some((it.host()?, it.pool))));
+        let stops =
+            |it: &Member| it.host().and_then(|host| pool_at.get(host)).is_some_and(|&pool| pool != it.pool);
+        let others = self.members().filter(|(_, it)| it.state != MemberState::Out && stops(it));
+        others.map(|(node, _)| node).chain(wave.iter().copied()).collect()
     }
 
     /// Whether the node has been removed, and has left.

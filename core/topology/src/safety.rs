@@ -147,7 +147,9 @@ impl Topology {
         if wave.is_empty() {
             return Ok(());
         }
-        self.pools().try_for_each(|(pool, _)| self.check_peers_of_wave(pool, wave, renews))?;
+        let newly_reserved = if renews { &BTreeSet::new() } else { wave };
+        let wave = &self.with_nodes_of_same_hosts(wave);
+        self.pools().try_for_each(|(pool, _)| self.check_peers_of_wave(pool, wave, newly_reserved))?;
         // Every node makes this check just before the wave's epoch, and I/O waits for the slowest. So the
         // usual case must not visit every slot.
         if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
@@ -157,7 +159,7 @@ impl Topology {
         &self,
         pool: PoolId,
         wave: &BTreeSet<NodeId>,
-        renews: bool,
+        newly_reserved: &BTreeSet<NodeId>,
     ) -> Result<(), UnsafeToStop> {
         let mut stopping = wave.iter().map(|&node| self.expect_member(node));
         let Some(first) = stopping.find(|it| it.pool == pool) else { return Ok(()) };
@@ -167,7 +169,7 @@ impl Topology {
             let elsewhere = other.zone != first.zone;
             match other.state {
                 _ if elsewhere && wave.contains(&id) => return Err(UnsafeToStop::SpansZones { node, peer }),
-                _ if other.maintenance.is_some() && (elsewhere || (wave.contains(&id) && !renews)) => {
+                _ if other.maintenance.is_some() && (elsewhere || newly_reserved.contains(&id)) => {
                     return Err(UnsafeToStop::Reserved { node, peer });
                 }
                 MemberState::Away if elsewhere => return Err(UnsafeToStop::PeerAway { node, peer }),
