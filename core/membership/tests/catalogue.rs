@@ -196,3 +196,28 @@ fn any_command(rng: &mut Rng, record: &Disk, other: DiskId) -> Command {
 fn any_name(rng: &mut Rng) -> String {
     format!("n{}", rng.u8(..8))
 }
+
+#[test]
+fn neither_a_retention_nor_a_runner_removes_a_snapshot_whose_reader_waits_for_its_gateway() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    cluster.command(Command::Snapshot { disk, name: "auto.1".into() }).unwrap();
+    let ExportStatus { snapshot, version, .. } =
+        cluster.state.export_status("d1@auto.1", by.gateway).unwrap();
+    let OwnerEvent::Report(report) =
+        KeyReport::of_one(cluster.disk("d1"), by, cluster::vm_on(by), Step::Connect)
+    else {
+        unreachable!()
+    };
+    cluster.order(OwnerEvent::Report(KeyReport { snapshot, replaces: version, ..report }).into()).unwrap();
+    cluster.report_gone(by);
+
+    let retention = Some(Retention { keep: 1, prefix: None });
+    cluster
+        .command(Command::SnapshotDisks { groups: vec![vec![disk]], name: "auto.2".into(), retention })
+        .unwrap();
+    let expiry = Command::ExpireSnapshot { disk, name: "auto.1".into() };
+
+    assert!(matches!(cluster.command(expiry), Err(Refusal::InUse { .. })));
+    assert_eq!(cluster.command(Command::RemoveSnapshot { disk, name: "auto.1".into() }), Ok(()));
+}

@@ -88,7 +88,7 @@ impl Change<'_> {
         if !is_scheduled(name) {
             return Err(Refusal::NoSuchSnapshot { disk: disk.name.clone() });
         }
-        if let Some(reader) = self.state.active_reader(snapshot.id) {
+        if let Some(reader) = self.state.spared_reader(snapshot.id) {
             return Err(self.state.refusal_of_export(format!("{}@{name}", disk.name), reader));
         }
         if self.state.is_base_of_apply(disk, snapshot) {

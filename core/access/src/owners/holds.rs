@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use paddock_catalogue::{Attachment, Disk, Hold, KeyState, Snapshot};
-use paddock_state_base::{Refusal, SnapshotId};
+use paddock_state_base::{Feature, Format, Refusal, SnapshotId};
 use paddock_types::Position;
 
 use crate::{AccessControl, Owners};
+
+/// See [`AccessControl::spared_reader`].
+const AWAITED_READERS: Feature = Feature::since(Format::FIFTH);
 
 impl AccessControl {
     pub fn owners(&self) -> &Owners {
@@ -49,6 +52,17 @@ impl AccessControl {
         self.owners.readers_of(snapshot).find(is_active)
     }
 
+    /// A reader for which routine removals wait. That includes one whose gateway is away, or has hung up on it. No operator
+    /// sees such a removal, and the reader would get errors when it went on.
+    pub(crate) fn spared_reader(&self, snapshot: SnapshotId) -> Option<&Attachment> {
+        let may_go_on = |it: &&Attachment| {
+            matches!(it.state, KeyState::Connected | KeyState::Awaited) && !it.key.is_copy()
+        };
+        let absent =
+            || self.owners.readers_of(snapshot).find(may_go_on).filter(|_| self.has(AWAITED_READERS));
+        self.active_reader(snapshot).or_else(absent)
+    }
+
     pub(crate) fn refusal_of_export(&self, name: String, attachment: &Attachment) -> Refusal {
         let host = self.host_name(attachment.host);
         match (attachment.key.token(), self.hold_left(attachment)) {
@@ -70,7 +84,7 @@ impl AccessControl {
         let older = disk.history.snapshots.iter().take_while(|it| it.name != newest);
         let series = Vec::from_iter(older.filter(|it| is_of_series(&it.name)));
         let surplus = series.into_iter().rev().skip(spared as usize);
-        surplus.filter(|it| self.active_reader(it.id).is_none()).collect()
+        surplus.filter(|it| self.spared_reader(it.id).is_none()).collect()
     }
 
     /// The holds that are running: where each began, and how long it has lasted.
