@@ -451,9 +451,7 @@ fn after_a_failed_roll() -> Rig {
 fn a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_finished() {
     let rig = after_a_failed_roll();
     succeed(&mut roll(&rig, "--yes", &format!("true; {}", restart_unless_broken(&rig))));
-    let mut asked = asked(&rig);
-    asked.dedup();
-    assert_eq!(asked, rig.nodes());
+    assert_eq!(asked(&rig), rig.nodes());
 }
 
 #[test]

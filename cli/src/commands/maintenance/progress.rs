@@ -90,13 +90,13 @@ impl Progress {
         self.done.iter().cloned().collect()
     }
 
-    /// A roll with another command is another roll, which must reach every node.
-    pub(super) fn set_command(&mut self, command: &str) -> Outcome {
+    /// A roll with another command is another roll, which must reach every node but those that have `had_it` already.
+    pub(super) fn set_command(&mut self, command: &str, had_it: &[String]) -> Outcome {
         if self.command == command {
             return Ok(());
         }
         command.clone_into(&mut self.command);
-        self.done.clear();
+        self.done.retain(|name| had_it.contains(name));
         self.save()
     }
 

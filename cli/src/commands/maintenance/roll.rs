@@ -74,7 +74,6 @@ impl Roll {
             self.abandon_wave(client, &mut progress, &bar)?;
         }
         let commanded = self.resume_wave(client, &mut progress, &bar)?;
-        progress.set_command(&self.exec)?;
         let mut skipped = progress.done();
         skipped.retain(|name| !commanded.contains(name));
         if !skipped.is_empty() {
@@ -148,13 +147,14 @@ impl Roll {
         let left = Vec::from_iter(
             nodes.into_iter().filter(|node| progress.is_yet_to_reboot(node, || boot_id_of(client, node))),
         );
+        let names = Vec::from_iter(left.iter().map(|it| it.name.clone()));
+        let (queued, commanded): (Vec<_>, Vec<_>) =
+            names.iter().cloned().partition(|it| progress.has_succeeded(it));
         if !left.is_empty() {
             bar.suspend(|| remark!("going on with the interrupted wave"));
             let renewal = MaintenanceReservation { renew, ..self.reservation.for_nodes(&progress.wave()) };
             self.reserve(client, &renewal, Instant::now(), progress)?;
             progress.note_reservations(&client.nodes()?)?;
-            let queued =
-                Vec::from_iter(left.iter().map(|it| it.name.clone()).filter(|it| progress.has_succeeded(it)));
             if !queued.is_empty() {
                 bar.suspend(|| {
                     remark!("the command has run for {}, and is not repeated; {NOT_REPEATED}", list(&queued))
@@ -164,7 +164,8 @@ impl Roll {
             self.reboot(client, &left, progress)?;
         }
         self.await_wave(client, progress, bar)?;
-        Ok(left.into_iter().map(|node| node.name).collect())
+        progress.set_command(&self.exec, &commanded)?;
+        Ok(names)
     }
 
     /// Only the operator can see whether a command that did not end well has queued a reboot.
