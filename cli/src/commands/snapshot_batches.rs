@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{BatchProgress, DiskFilter, Kind, Problem, RefusedGroup, SnapshotBatch, nbd_uri};
+use paddock_membership::PROJECT_KEY;
 use serde_json::json;
 
 use super::labels::Selector;
@@ -92,12 +93,13 @@ impl Snapshot {
         if !selects {
             return Ok(vec![self.names.clone()]);
         }
-        let (mut groups, mut by_value) = (Vec::new(), BTreeMap::<String, Vec<String>>::new());
-        for mut disk in client.find_disks(&DiskFilter { label, ..DiskFilter::default() })? {
+        let (mut groups, mut by_value) = (Vec::new(), BTreeMap::<_, Vec<String>>::new());
+        for disk in client.find_disks(&DiskFilter { label, ..DiskFilter::default() })? {
             if let Some(unfinished) = &disk.unfinished {
                 remark!("leaving out {}: its {} has not finished", disk.name, unfinished.command);
-            } else if let Some(value) = self.group_by.as_ref().and_then(|key| disk.labels.remove(key)) {
-                by_value.entry(value).or_default().push(disk.exact_name());
+            } else if let Some(value) = self.group_by.as_ref().and_then(|key| disk.labels.get(key)) {
+                let project = disk.labels.get(PROJECT_KEY).cloned();
+                by_value.entry((project, value.clone())).or_default().push(disk.exact_name());
             } else {
                 groups.push(vec![disk.exact_name()]);
             }

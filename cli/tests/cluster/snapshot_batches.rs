@@ -108,6 +108,19 @@ fn a_nightly_job_can_be_run_again_and_removes_only_its_own_snapshots_that_nobody
 }
 
 #[test]
+fn a_label_s_value_groups_no_disks_of_different_projects() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    for project in ["shop", "blog"] {
+        rig.run(&format!("disk create {project} 1M --label vm=web --label project={project}"));
+    }
+    rig.run("disk snapshot shop tonight");
+
+    rig.run("disk snapshot --all tonight --group-by vm");
+
+    assert_eq!(snapshots_of(&rig, "blog"), ["tonight"]);
+}
+
+#[test]
 fn a_nightly_job_spares_the_snapshots_whose_names_only_begin_like_its_own() {
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     rig.run("disk create vm 1M");
