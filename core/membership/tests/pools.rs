@@ -159,10 +159,10 @@ fn share_host(cluster: &mut Cluster, pool: &str, name: &str, beside: &str) {
 
 #[test]
 fn waves_of_two_pools_do_not_stop_two_zones_of_a_third_that_shares_their_hosts() {
-    let mut cluster = two_pools(3).with_pool("fast", 3, 3);
+    let mut cluster = two_pools(3);
+    cluster.command(Command::CreatePool { name: "fast".into(), drives: 3 }).unwrap();
     share_host(&mut cluster, "fast", "f4", "n1");
     share_host(&mut cluster, "slow", "s4", "n3");
-    cluster.settle();
     begin(&mut cluster, &["f4"]).unwrap();
 
     assert!(matches!(begin(&mut cluster, &["s4"]), Err(Refusal::Unsafe(UnsafeToStop::Reserved { .. }))));
