@@ -5,4 +5,5 @@ The author of the change wrote this. No limit, timing, workload or seed changed.
 | Test | The change |
 | --- | --- |
 | two that count a store's objects | They count one more, the disk's object under `_newest`. |
+| those that promote a mirror without its store | Their copy of the configuration has mode 0600. |
 | `a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part` | It gets the one disk with `--without`, and not with `--at`. That moment lacks a disk of the previous one, so `--at` alone is now refused too. |

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use chrono::DateTime;
 use paddock_admin_types::{Kind, Problem};
 use paddock_backup::{
-    Backups, Bucket, Condition, Listed, NewKey, Place, PolicyStatus, Restored, Selection, Watcher,
+    Backups, Bucket, Condition, DiskStatus, Listed, NewKey, Place, PolicyStatus, Restored, Selection, Watcher,
 };
 use serde_json::json;
 
@@ -367,12 +367,15 @@ fn show_status(context: &Context, policies: &[PolicyStatus]) {
     });
     let text = table(["POLICY", "LABEL", "DISKS", "OVERDUE", "ALL DONE AS OF", "NEXT"], rows);
     context.show(&json!({ "policies": policies }), text);
-    let overdue = Vec::from_iter(
-        policies.iter().flat_map(|it| &it.disks).filter(|it| it.overdue).map(|it| it.name.clone()),
-    );
-    if !overdue.is_empty() {
-        remark!("overdue: {}\n  next:  journalctl -u paddock-backup, on the runner's host", list(&overdue));
-    }
+    let tell = |what: &str, holds: fn(&&DiskStatus) -> bool| {
+        let names =
+            Vec::from_iter(policies.iter().flat_map(|it| &it.disks).filter(holds).map(|it| it.name.clone()));
+        if !names.is_empty() {
+            remark!("{what}: {}\n  next:  journalctl -u paddock-backup, on the runner's host", list(&names));
+        }
+    };
+    tell("overdue", |disk| disk.overdue);
+    tell("old points are not being deleted", |disk| disk.unpruned);
 }
 
 /// In seconds since 1970. A date alone gets this time of day, and a time without seconds that time's seconds.

@@ -182,6 +182,14 @@ impl History {
             && !self.is_going(point.chain)
     }
 
+    /// Whether a runner has set out to delete one of the policy's chains, and that is still there a point later.
+    pub(crate) fn is_unpruned(&self, policy: &str, keep: usize) -> bool {
+        let mut starts = self.points().filter(|it| it.policy == policy && it.parent.is_none());
+        starts.any(|it| {
+            self.has(Mark::Closed, it.chain) && self.successors(it.chain, keep.saturating_add(1)).is_some()
+        })
+    }
+
     /// The points that make the chain needless: sound ones of this many snapshots, none of which is older than any of the
     /// chain's own. They are all of later chains, so no two runners can each delete a chain for the sake of the other's.
     pub(crate) fn successors(&self, chain: PointId, keep: usize) -> Option<Vec<&Point>> {

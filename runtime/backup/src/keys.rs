@@ -2,25 +2,31 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use age::pq::{Identity, Recipient};
 use age::secrecy::ExposeSecret;
 use paddock_admin_types::{Kind, Problem};
+use paddock_credentials::CredentialError;
 
-use crate::{Result, digest};
+use crate::{Result, digest, file_error};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
+const OPEN_TO_OTHERS: u32 = 0o077;
 
 pub(crate) struct Keys {
     identities: Vec<Identity>,
     newest: Recipient,
 }
 
-/// Refuses a file with a secret that others can open.
+/// Refuses a file with a secret that others can open. It does not open the file again, which may be a pipe.
 pub(crate) fn check_is_private(path: &Path) -> Result<()> {
-    let read = paddock_credentials::secret::read(path);
-    read.map(drop).map_err(|error| Problem::from_error(Kind::Invalid, "exposed_secret", &error))
+    if path.metadata().map_err(file_error(path))?.mode() & OPEN_TO_OTHERS == 0 {
+        return Ok(());
+    }
+    let exposed = CredentialError::Exposed { path: path.to_owned() };
+    Err(Problem::from_error(Kind::Invalid, "exposed_secret", &exposed))
 }
 
 impl Keys {

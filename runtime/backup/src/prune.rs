@@ -58,7 +58,8 @@ impl Backups<'_> {
             }
             let history = self.history(source)?;
             let Some(successors) = history.successors(chain, keep) else { continue };
-            for successor in successors {
+            // The oldest are the likeliest to fail, and each try would otherwise download the newer ones first.
+            for successor in successors.into_iter().rev() {
                 for point in history.lineage(successor)? {
                     if read_back.insert(point.id) && !self.read_back(source, point)? {
                         return Ok(());

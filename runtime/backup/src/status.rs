@@ -41,6 +41,8 @@ pub struct DiskStatus {
     /// It is overdue from then on, unless it gets a newer one: half a period after that was due.
     pub deadline: u64,
     pub overdue: bool,
+    /// The runner has failed for over a period to delete an old chain.
+    pub unpruned: bool,
 }
 
 /// What the cluster is told of one policy.
@@ -75,11 +77,13 @@ impl Backups<'_> {
             self.check_store()?;
         }
         let judged = in_parallel(&disks, PARALLEL_REQUESTS, |disk| {
-            let mut newest = remembered(disk);
-            if newest.is_none() && policy.backups.is_some() {
-                newest = self.history(&source_of(cluster, disk))?.newest_sound(name).map(|point| point.time);
-            }
-            Ok(judge(name, policy, disk, newest))
+            let newest = remembered(disk);
+            let (None, Some(keep)) = (newest, policy.backups) else {
+                return Ok(judge(name, policy, disk, newest));
+            };
+            let history = self.history(&source_of(cluster, disk))?;
+            let newest = history.newest_sound(name).map(|point| point.time);
+            Ok(DiskStatus { unpruned: history.is_unpruned(name, keep), ..judge(name, policy, disk, newest) })
         });
         Ok(PolicyStatus {
             name: name.to_owned(),
@@ -204,5 +208,12 @@ fn judge(name: &str, policy: &Policy, disk: &Disk, newest: Option<u64>) -> DiskS
         (None, None) => policy.next_due(disk.created),
     };
     let deadline = due + policy.every.div_ceil(2);
-    DiskStatus { name: disk.name.clone(), id: disk.id, newest, deadline, overdue: now() > deadline }
+    DiskStatus {
+        name: disk.name.clone(),
+        id: disk.id,
+        newest,
+        deadline,
+        overdue: now() > deadline,
+        unpruned: false,
+    }
 }

@@ -35,6 +35,9 @@ pub(super) enum Fault {
     CannotPage,
     /// Listings show these objects.
     ListsOld(Objects),
+    /// As a bucket with Object Lock does.
+    DemandsChecksums,
+    Archives(Vec<String>),
     RefusesDeletions,
     RefusesWrites,
     /// It refuses to write a manifest, and leaves an empty one.
@@ -103,7 +106,8 @@ fn serve(mut client: &TcpStream, state: &Mutex<State>) -> io::Result<()> {
         let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         let mut body = vec![0; length.unwrap_or(0)];
         input.read_exact(&mut body)?;
-        let (fault, (status, kind, body)) = state.lock().unwrap().answer(request, body);
+        let has_checksum = head.iter().any(|it| it.starts_with("x-amz-checksum-"));
+        let (fault, (status, kind, body)) = state.lock().unwrap().answer(request, has_checksum, body);
         match fault {
             Some(Fault::Slow) => thread::sleep(Duration::from_millis(50)),
             Some(Fault::LosesAnswers) => return Ok(()),
@@ -126,7 +130,7 @@ fn error(status: u16, code: &str) -> Answer {
 }
 
 impl State {
-    fn answer(&mut self, request: &str, body: Vec<u8>) -> (Option<Fault>, Answer) {
+    fn answer(&mut self, request: &str, has_checksum: bool, body: Vec<u8>) -> (Option<Fault>, Answer) {
         let [method, target, _] = Vec::from_iter(request.split(' '))[..] else { panic!("{request}") };
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let key = path.trim_start_matches("/b/").to_owned();
@@ -143,6 +147,10 @@ impl State {
             (Some(Fault::NoRoute), ..) => (404, "text/plain", b"no such route".into()),
             (_, Some(Fault::BusyUntil(end)), _) if key.contains("/_data/") && Instant::now() < *end => {
                 error(503, "SlowDown")
+            }
+            (_, Some(Fault::DemandsChecksums), "PUT") if !has_checksum => error(400, "InvalidRequest"),
+            (_, Some(Fault::Archives(keys)), "GET") if keys.contains(&key) => {
+                error(403, "InvalidObjectState")
             }
             (_, Some(Fault::RefusesDeletions), "POST") => error(403, "AccessDenied"),
             (_, Some(Fault::RefusesWrites), "PUT") => error(403, "QuotaExceeded"),

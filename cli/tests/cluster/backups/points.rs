@@ -324,9 +324,19 @@ fn what_the_scripts_have_stored_restores_as_private_and_only_if_it_is_whole() {
 /// If this fails, mend the program, and keep the store.
 #[test]
 fn a_store_of_the_first_version_restores_every_point_with_its_settings() {
+    assert_restores("version-1");
+}
+
+/// The program of commit 02139d4b has written it. If this fails, mend the program, and keep the store.
+#[test]
+fn a_store_of_release_0_4_0_restores_every_point_with_its_settings() {
+    assert_restores("0.4.0");
+}
+
+fn assert_restores(store: &str) {
     let rig = small_cluster(1);
-    copy_store(&rig, "version-1");
-    succeed(bash(&rig, r#"paddock backup init store --key "$1/version-1.key""#).arg(STORES));
+    copy_store(&rig, store);
+    succeed(bash(&rig, r#"paddock backup init store --key "$1/$2.key""#).args([STORES, store]));
 
     let points = points(&rig, "vm");
     assert_eq!(points.len(), 3);

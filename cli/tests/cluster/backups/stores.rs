@@ -155,6 +155,33 @@ fn a_rule_that_expires_old_objects_does_not_stop_the_backups() {
 }
 
 #[test]
+fn a_bucket_with_a_lock_takes_backups() {
+    let rig = small_cluster(1);
+    let store = faulty_store(&rig);
+    rig.run("disk create vm 1M");
+
+    store.during(&Fault::DemandsChecksums, || rig.run("backup now vm"));
+}
+
+#[test]
+fn status_names_a_disk_whose_old_chains_stay_because_the_newer_ones_are_archived() {
+    let rig = small_cluster(1);
+    let store = faulty_store(&rig);
+    let mut nights = Nights::new(&rig, "snapshots = 9\nbackups = 2\nread_back_every = '1s'");
+    let is_named = || String::from_utf8(rig.attempt("backup status").stderr).unwrap().contains("deleted: vm");
+    for _ in 1..=4 {
+        assert!(!is_named());
+        nights.day();
+        store.during(&Fault::Archives(data_of(&store)), || rig.attempt("backup run --once"));
+    }
+    assert!(is_named());
+
+    rig.run("backup run --once");
+
+    assert!(!is_named() && nights.listed() == [3, 4]);
+}
+
+#[test]
 fn a_stray_file_damages_no_chain_and_a_killed_writer_s_file_goes_with_it() {
     let rig = small_cluster(1);
     let mut guest = Guest::new(&rig, MIB);

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -78,6 +78,8 @@ impl Bucket {
             .with_region(region)
             .with_access_key_id(keys[0])
             .with_secret_access_key(keys[1])
+            // A bucket with Object Lock takes no write without one. The signature needs this digest anyway.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_http_connector(Judged(ReqwestConnector::default()))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         if let Some(endpoint) = &bucket.endpoint {

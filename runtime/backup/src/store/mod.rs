@@ -101,7 +101,7 @@ enum Failure {
 type Try<T> = std::result::Result<T, Failure>;
 
 impl Patience {
-    const USUAL: Self = Self { failing: Duration::from_secs(10), silent: Duration::from_secs(30) };
+    const USUAL: Self = Self { failing: Duration::from_secs(10), silent: Duration::from_secs(120) };
     const LONG: Self = Self { failing: Duration::from_secs(180), silent: LONGEST_TRY };
 }
 
