@@ -141,6 +141,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Format 4](format-4.md) | How does the state grow without tricks, and how do old rules end? |
 | [Format 5](format-5.md) | Which cures wait for the rise, and how do they keep out of each other's way? |
 | [The store is not a local disk](the-store-is-not-a-local-disk.md) | What may a backup conclude from a listing, a 404 or silence? |
+| [The emptying rule](emptying-rule.md) | When may a removal or a conversion give a store up? |
 | [Scheduled backups](scheduled-backups.md) | How do backups run by themselves, with nothing shared, locked or overwritten? |
 | [What a node costs at rest](cost-at-rest.md) | What does a node cost at rest, and where did a cold start's memory go? |
 | [Every disk's figures](disk-figures.md) | How does every disk's figure reach whoever asks? |

@@ -178,7 +178,8 @@ fn encrypt(context: &Context, client: &Client, name: &str, force: bool, wait: bo
     let goal = Goal { whole: Some(name.to_owned()), gone: None };
     recovery::follow_until(client, |_| {
         let drive = find(client, name)?;
-        if !drive.being_encrypted && (!drive.encrypted || drive.store_id == old.store_id) {
+        let is_new = drive.encrypted && (old.refilling || drive.store_id != old.store_id);
+        if !drive.being_encrypted && !is_new {
             return Err(recovery::unfinished(&format!("the encryption of {name} was called off"))
                 .next("paddock audit"));
         }

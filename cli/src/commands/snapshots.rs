@@ -220,9 +220,11 @@ fn recover(
     let begin = if take_doubtful { Client::recover_doubtful } else { Client::recover };
     let disk = poll_while(client, begin(client, &disk.exact_name())?, |disk| disk.recovering)?;
     drop(waiting);
-    let outcome = disk
-        .recovered
-        .ok_or_else(|| Problem::new(Kind::Conflict, "withdrawn", format!("{name} was replaced meanwhile")))?;
+    let outcome = disk.recovered.ok_or_else(|| {
+        Problem::new(Kind::Conflict, "withdrawn", format!("the recovery of {name} has ended early, and may have changed some blocks"))
+            .because("one of its drives has rejoined or been given up, or it was rolled back or replaced, so other blocks may be lost now")
+            .next("paddock status; then repeat the command if you still need it")
+    })?;
     let text = match (outcome.restored_blocks, outcome.zeroed_blocks) {
         (0, 0) => format!("changed no block of {name}"),
         (restored, zeroed) => format!(

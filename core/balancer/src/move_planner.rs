@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Event, Reports, SpaceEstimate, State};
+use paddock_membership::{Drive, Event, MemberState, Reports, SpaceEstimate, State};
 use paddock_placement::Placements;
-use paddock_types::{Position, Time};
+use paddock_types::{DriveId, Position, Time};
 
 use crate::Tuning;
 use crate::batch::Batch;
@@ -104,8 +104,24 @@ impl MovePlanner {
         self.last_batch_finished = now;
         self.next_batch = self.schedule(state);
         let mut events = self.retirements.poll(state, reports);
-        events.extend(steps.map(Event::Rebalance));
+        match steps {
+            Some(steps) => events.push(Event::Rebalance(steps)),
+            None => events.extend(self.ended_conversions(state)),
+        }
         events
+    }
+
+    /// Those of the drives whose nodes have no further copy to get.
+    fn ended_conversions(&self, state: &State) -> Vec<Event> {
+        let Phase::Moving(needed_moves) = &self.phase else { return Vec::new() };
+        let is_refilled = |&(drive, record): &(DriveId, &Drive)| {
+            record.state == MemberState::Up
+                && !state.has_incomplete_copies(drive)
+                && needed_moves.iter().all(|needed| needed.to != drive.host())
+                && state.planned_moves().all(|(.., step)| step.incoming_replica != drive)
+        };
+        let refilled = state.refilling_drives().filter(is_refilled);
+        refilled.map(|(drive, record)| Event::Refilled { drive, rejoin_epoch: record.rejoin_epoch }).collect()
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -168,7 +184,8 @@ impl MovePlanner {
         let has_work = matches!(&self.phase, Phase::Moving(needed_moves) if !needed_moves.is_empty())
             || state.moves().next().is_some()
             || state.members().any(|(node, _)| state.may_retire(node))
-            || state.drives_to_retire().next().is_some();
+            || state.drives_to_retire().next().is_some()
+            || state.refilling_drives().next().is_some();
         if !has_work && has_nodes_with_several_drives(state) {
             self.evening.due.max(self.last_batch_finished + self.tuning.tick)
         } else if !has_work {

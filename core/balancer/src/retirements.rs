@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Event, Reports, State, store_of};
+use paddock_membership::{EMPTIED_STORES, Event, Reports, State, store_of};
 use paddock_types::{DriveId, Epoch};
 
 #[derive(Clone, Debug, Default)]
@@ -36,7 +36,9 @@ impl Retirements {
         let since = self.drained[&drive].max(state.expect_drive(drive).rejoin_epoch);
         let report_of = |drive| store_of(reports, drive).filter(|it| it.epoch >= since);
         if state.is_present(drive) {
-            return report_of(drive).is_some_and(|it| !it.has_copies);
+            // Before format 5, the log has no room for the store's word.
+            return (state.may_go(drive) || !state.has(EMPTIED_STORES))
+                && report_of(drive).is_some_and(|it| !it.has_copies);
         }
         // A new holder lists the damage that it was sent only a moment after the hand-over.
         let may_hide_damage = |other| {
@@ -46,7 +48,7 @@ impl Retirements {
         };
         state.is_out(drive)
             && !state.awaits_release(drive)
-            && state.reason_to_keep(drive).is_none()
+            && state.may_go(drive)
             && (state.is_given_up(drive) || !state.drives().any(|(other, _)| may_hide_damage(other)))
     }
 }

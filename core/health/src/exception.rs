@@ -319,6 +319,7 @@ impl ExceptionList<'_> {
             let drives = concerned.filter_map(|(drive, it)| {
                 let trouble = match it.outage.as_ref()?.trouble {
                     Trouble::Missing if it.is_being_erased() => "being erased",
+                    Trouble::Erasing => "being erased",
                     Trouble::Missing => "missing",
                     Trouble::Hung => "hangs",
                     Trouble::Errors => "I/O errors",

@@ -240,6 +240,7 @@ impl Health {
         self.nodes = NodeCounts::of(state.members().map(|(_, member)| member.state));
         self.removals_pending = state.members().any(|(node, _)| state.may_retire(node));
         self.removals_pending |= state.drives_to_retire().next().is_some();
+        self.removals_pending |= state.refilling_drives().any(|(_, it)| it.state.is_present());
         for (drive, record) in state.drives() {
             self.drives.up += usize::from(record.state.is_present());
             self.drives.failed += usize::from(record.is_failed() && !state.is_host_out(drive.host()));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{
-    Drive, DriveArrival, DriveDeparture, DriveInfo, ENCRYPTED_DRIVES, Event, Protection, Session, State,
-    StoreReport, Trouble, Watermarks,
+    CONVERSION_STAGES, Drive, DriveArrival, DriveDeparture, DriveInfo, ENCRYPTED_DRIVES, Event, Protection,
+    Session, State, StoreReport, Trouble, Watermarks,
 };
 use paddock_types::{DriveId, DriveProof, Epoch, HistoryMark, Losses, NodeId, Watermark};
 
@@ -72,6 +72,13 @@ impl Diagnosis {
             if state.has(ENCRYPTED_DRIVES) { self.info.protection } else { Protection::default() };
         DriveInfo { protection, ..self.info.clone() }
     }
+
+    /// In the terms that the cluster's format has.
+    fn trouble_for(&self, state: &State) -> Option<(Trouble, Option<Watermark>)> {
+        let (trouble, watermark) = self.trouble?;
+        let is_known = trouble != Trouble::Erasing || state.has(CONVERSION_STAGES);
+        Some((if is_known { trouble } else { Trouble::Missing }, watermark))
+    }
 }
 
 impl DriveStatus {
@@ -83,7 +90,8 @@ impl DriveStatus {
         let trouble = match self.condition {
             Condition::Serving { .. } => self.is_hung(lease).then_some(Trouble::Hung),
             Condition::Stopped => Some(Trouble::Errors),
-            Condition::Opening | Condition::Erasing | Condition::Missing => Some(Trouble::Missing),
+            Condition::Opening | Condition::Missing => Some(Trouble::Missing),
+            Condition::Erasing => Some(Trouble::Erasing),
         };
         let cut = |text: &str| text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned();
         Diagnosis {
@@ -170,8 +178,11 @@ impl OwnDrives {
     pub(crate) fn arrivals(&self, state: &State, heard: &Watermarks) -> Vec<DriveArrival> {
         let arrival = |(&drive, (request, _)): (_, &(RejoinRequest, _))| {
             let diagnosis = self.diagnoses.get(&drive).filter(|it| it.trouble.is_none())?;
-            let has_retired =
-                |record: &Drive| record.is_removed() && record.watermark.store == request.found.store;
+            let has_retired = |record: &Drive| {
+                record.is_removed()
+                    && record.watermark.store == request.found.store
+                    && !state.may_return(drive)
+            };
             let is_admitted = state.admits_store(drive, request.proof.relies_on)
                 && state.given_up_store(drive, request.found).is_none();
             (is_admitted && !state.drive(drive).is_some_and(has_retired)).then(|| DriveArrival {
@@ -209,8 +220,8 @@ impl OwnDrives {
         let mut kept = state.drives_of(node).filter(|(_, record)| !record.is_removed());
         kept.find_map(|(drive, record)| {
             let (diagnosis, rejoin_epoch) = (self.diagnoses.get(&drive), record.rejoin_epoch);
-            let problem = diagnosis.map_or("", |it| &it.problem);
-            match diagnosis.map_or(Some((Trouble::Missing, None)), |it| it.trouble) {
+            let problem = diagnosis.map_or("its node's configuration does not list it", |it| &it.problem);
+            match diagnosis.map_or(Some((Trouble::Missing, None)), |it| it.trouble_for(state)) {
                 Some((trouble, watermark)) => record.is_news(trouble, problem).then(|| {
                     Event::DriveLeaves(Box::new(DriveDeparture {
                         drive,

@@ -10,7 +10,7 @@ use paddock_topology::{Era, Intent, commands as topology};
 use paddock_types::{DiskId, DriveId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::apply::{accept_loss as losses, for_whole_state};
+use crate::apply::{accept_loss as losses, for_whole_state, removals};
 use crate::{BackupReport, State, backup_reports};
 
 /// Who gave a command, and what they knew then (command rule).
@@ -62,8 +62,10 @@ commands! {
     /// Drains a node, removes it, or puts it back in service. A node that is being removed gets no grace
     /// period. An operator's removal is a [`Self::RemoveNode`], which says more.
     SetIntent { node: NodeId, intent: Intent } => topology::set_intent(*node, *intent),
-    /// Moves the drive's seats to other drives, and then does without it.
-    RemoveDrive { drive: DriveId } => topology::remove_drive(*drive),
+    /// Moves the drive's seats to other drives, and then does without it. Only `force` gives up a last good copy that an
+    /// absent drive may have.
+    RemoveDrive { drive: DriveId, #[serde(default, with = "paddock_types::added")] force: bool }
+        => removals::remove_drive(*drive, *force),
     /// Calls off a removal that has not ended.
     KeepDrive { drive: DriveId } => topology::keep_drive(*drive),
     SetWeight { node: NodeId, weight: u32 } => topology::set_weight(*node, *weight),
@@ -172,7 +174,7 @@ commands! {
         => catalogue::record_checksum(*disk, *snapshot, *checksum),
     /// Sets the intent to remove the node, and may be repeated. Only `force` gives up a last good copy that the node may
     /// have. `clock` covers those of its credentials that the log does not know of.
-    RemoveNode { node: NodeId, force: bool, clock: u64 } => topology::remove_node(*node, *force, *clock),
+    RemoveNode { node: NodeId, force: bool, clock: u64 } => removals::remove_node(*node, *force, *clock),
     /// Attaches a new token, unless the export has one for that host and label.
     CreateToken { disk: DiskId, token: Box<NewToken> } => hosts::create_token(*disk, token),
     /// Ends the token's attachment, even under a running client. It may be repeated, and is never out of date.

@@ -97,7 +97,7 @@ fn a_fence_waits_for_every_drive_that_is_present_and_not_for_one_that_has_hung()
 }
 
 fn remove(cluster: &mut Cluster, name: &str) -> Outcome {
-    cluster.command(Command::RemoveDrive { drive: drive(name) })
+    cluster.command(Command::RemoveDrive { drive: drive(name), force: false })
 }
 
 /// The drive lists a block of one of its slots.
@@ -155,4 +155,72 @@ fn a_node_does_not_retire_without_an_absent_drive_that_may_have_a_last_good_copy
     repair(&mut cluster, "n2/1");
     cluster.run_for(seconds(5));
     assert_eq!(cluster.member("n1").state, MemberState::Out);
+}
+
+#[test]
+fn nothing_retires_on_a_word_that_its_store_gave_before_it_could_take_copies_again() {
+    let node = id("n1");
+    let restarts: fn(&mut Cluster) = |cluster| cluster.start("n1");
+    let is_kept_for_a_while: fn(&mut Cluster) = |cluster| {
+        cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Drain }).unwrap();
+        cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock: 0 }).unwrap();
+    };
+    for meanwhile in [restarts, is_kept_for_a_while] {
+        let mut cluster = with_drives(4, &[1000]);
+        cluster.command(Command::RemoveNode { node, force: false, clock: 0 }).unwrap();
+        assert_eq!(cluster.order(Event::Retire { node }), Err(Refusal::Stale));
+        let word = cluster.words_of_empty_stores().remove(0);
+        cluster.order(word.clone()).unwrap();
+
+        meanwhile(&mut cluster);
+
+        assert_eq!(cluster.order(word), Err(Refusal::Stale));
+        assert_eq!(cluster.order(Event::Retire { node }), Err(Refusal::Stale));
+        cluster.order_all(cluster.words_of_empty_stores());
+        assert_eq!(cluster.order(Event::Retire { node }), Ok(()));
+    }
+}
+
+#[test]
+fn a_removal_that_is_applied_after_a_second_copy_has_gone_needs_force() {
+    let of_drive = |force| Command::RemoveDrive { drive: drive("n1/1"), force };
+    let of_node = |force| Command::RemoveNode { node: id("n1"), force, clock: 0 };
+    for [plain, forced] in [[false, true].map(of_drive), [false, true].map(of_node)] {
+        let mut cluster = with_drives(3, &[1000; 2]).with_disks(1);
+        cluster.stop("n1");
+        assert!(cluster.state.dry_run_command(&plain).is_ok());
+
+        cluster.stop("n2");
+
+        assert!(matches!(cluster.command(plain), Err(Refusal::MayBeNeeded { .. })));
+        assert_eq!(cluster.command(forced), Ok(()));
+    }
+}
+
+#[test]
+fn force_ends_the_removal_of_a_dead_drive_beside_a_damaged_block() {
+    let mut cluster = with_drives(3, &[1000; 2]).with_disks(1);
+    list_damage(&mut cluster, "n2/1");
+    cluster.order(departure(&cluster, "n1/1", Trouble::Errors)).unwrap();
+
+    cluster.command(Command::RemoveDrive { drive: drive("n1/1"), force: true }).unwrap();
+
+    cluster.run_for(seconds(60));
+    assert!(cluster.drive("n1/1").is_removed() && !cluster.state.may_return(drive("n1/1")));
+}
+
+#[test]
+fn a_new_host_takes_no_name_whose_former_host_may_have_a_last_good_copy() {
+    let mut cluster = with_drives(4, &[1000]).with_disks(1);
+    cluster.stop("n1");
+    cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock: 0 }).unwrap();
+    cluster.settle();
+    list_damage(&mut cluster, "n2/1");
+    cluster.wipe("n1");
+    let newcomer = Arrival { serial: u64::MAX, ..cluster.arrival("n1", "") };
+
+    assert!(matches!(cluster.arrive(newcomer.clone()), Err(Refusal::MayBeNeeded { .. })));
+
+    cluster.command(Command::RemoveNode { node: id("n1"), force: true, clock: 0 }).unwrap();
+    assert_eq!(cluster.arrive(newcomer), Ok(()));
 }

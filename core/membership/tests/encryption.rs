@@ -22,6 +22,8 @@ fn a_nodes_only_drive_is_erased_once_it_is_empty_and_serves_again_with_its_new_s
 
     cluster.stop("n1");
     cluster.start("n1");
+    assert!(!cluster.state.may_erase_drive(id), "the store may be an older image, with copies");
+    cluster.run_for(seconds(1));
     assert!(cluster.state.may_erase_drive(id), "the old store has ended the conversion");
     cluster.stop("n1");
     cluster.wipe("n1");
@@ -75,4 +77,46 @@ fn a_drive_is_not_erased_in_place_while_a_node_with_another_copy_is_silent() {
     let rejoin_epoch = cluster.member("n3").rejoin_epoch;
     cluster.order(Event::Suspect { node: id("n3"), rejoin_epoch, suspicion: Suspicion::Silent }).unwrap();
     assert!(!cluster.state.may_erase_drive(drive("n1/1")));
+}
+
+#[test]
+fn a_conversion_that_is_repeated_while_the_drive_is_refilled_erases_nothing() {
+    for how in [AfterDraining, InPlace] {
+        let mut cluster = Cluster::new(6, 3).with_disks(4);
+        encrypt(&mut cluster, "n1/1", how).unwrap();
+        cluster.settle();
+        cluster.fills = false;
+        cluster.stop("n1");
+        cluster.wipe("n1");
+        cluster.start("n1");
+        cluster.catch_up("n1");
+        cluster.run_for(seconds(30));
+
+        encrypt(&mut cluster, "n1/1", how).unwrap();
+
+        assert_eq!(cluster.drive("n1/1").conversion, Some(Conversion::Refilling));
+        cluster.fills = true;
+        cluster.settle();
+        assert!(cluster.drive("n1/1").conversion.is_none() && cluster.state.slot_count(drive("n1/1")) > 0);
+    }
+}
+
+#[test]
+fn a_drive_that_goes_missing_during_its_conversion_has_failed() {
+    for is_erased in [false, true] {
+        let mut cluster = Cluster::new(6, 3).with_disks(4);
+        encrypt(&mut cluster, "n1/1", AfterDraining).unwrap();
+        cluster.settle();
+        let (drive, rejoin_epoch) = (drive("n1/1"), cluster.drive("n1/1").rejoin_epoch);
+        let mut is_failed_after = |trouble, problem: &str| {
+            let departure =
+                DriveDeparture { drive, rejoin_epoch, trouble, problem: problem.into(), watermark: None };
+            _ = cluster.order(Event::DriveLeaves(Box::new(departure)));
+            cluster.codes().contains(&paddock_health::Code::DrivesFailed)
+        };
+        assert!(!(is_erased && is_failed_after(Trouble::Erasing, BEING_ERASED)));
+        assert!(!is_failed_after(Trouble::Missing, ""));
+        assert!(is_failed_after(Trouble::Missing, "no such file"));
+        assert!(!is_failed_after(Trouble::Erasing, BEING_ERASED));
+    }
 }

@@ -65,7 +65,9 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
 
     assert!(advice(&cluster).starts_with(&format!("start {name}: ")), "{}", advice(&cluster));
 
-    cluster.command(Command::RemoveNode { node: out.host(), force: false, clock: 0 }).unwrap();
+    let removal = Command::RemoveNode { node: out.host(), force: false, clock: 0 };
+    assert!(matches!(cluster.command(removal), Err(Refusal::MayBeNeeded { .. })));
+    cluster.command(Command::SetIntent { node: out.host(), intent: Intent::Remove }).unwrap();
     assert!(advice(&cluster).ends_with("--force"), "{}", advice(&cluster));
     cluster.command(Command::RemoveNode { node: out.host(), force: true, clock: 0 }).unwrap();
     assert_eq!(advice(&cluster), Code::NodesOut.next_step());

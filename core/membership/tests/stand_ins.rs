@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use cluster::*;
 use paddock_health::Cover;
 use paddock_membership::*;
+use paddock_types::ObjectId;
 
 /// Reserves the nodes, and lets the balancer do its work.
 fn begin(cluster: &mut Cluster, names: &[&str]) -> Cover {
@@ -152,4 +153,48 @@ fn the_planned_waves_of_six_nodes_in_three_zones_all_get_stand_ins() {
         let cover = begin(&mut cluster, &[&name]);
         assert!(cover.covered > 0 && cover.uncovered == 0, "{cover:?}");
     }
+}
+
+/// A stand-in discards its old copy, which may be the last good one of a block that the list leaves out.
+#[test]
+fn no_slot_of_a_drive_with_a_full_list_of_damage_gets_a_stand_in() {
+    let mut cluster = Cluster::new(6, 6).with_disks(20);
+    let slot = cluster.state.slots_of(drive("n2")).next().unwrap();
+    let object = ObjectId { slot, ..ObjectId::default() };
+    let blocks = (0..).take(BlockId::MAX_LISTED).map(|block| BlockId { object, block }).collect();
+    cluster.order(Event::Damaged { drive: drive("n2"), blocks }).unwrap();
+
+    cluster.stop("n1");
+    cluster.run_for(seconds(10));
+
+    assert!(cluster.state.stand_in_count() > 0);
+    assert!(cluster.state.slots_of(drive("n2")).all(|slot| cluster.state.stand_in_of(slot).is_none()));
+}
+
+#[test]
+fn a_drive_that_drains_keeps_its_stand_ins_while_its_node_reboots() {
+    let mut cluster = Cluster::new(8, 8).with_disks(20);
+    cluster.command(Command::PauseRecovery(true)).unwrap();
+    cluster.command(Command::EncryptDrive { drive: drive("n1"), how: Conversion::AfterDraining }).unwrap();
+    let covered = begin(&mut cluster, &["n1"]).covered;
+
+    cluster.stop("n1");
+    cluster.run_for(seconds(10));
+
+    assert!(covered > 0 && cluster.state.stand_in_count() >= covered);
+}
+
+#[test]
+fn no_change_of_zone_puts_a_stand_in_beside_another_copy() {
+    let mut cluster = Cluster::new(6, 6).with_disks(1);
+    begin(&mut cluster, &["n1"]);
+    let slot = cluster.state.slots_of(drive("n1")).next().unwrap();
+    let other = cluster.state.replicas_of(slot).unwrap().into_iter().find(|&it| it != drive("n1")).unwrap();
+    let pair = [cluster.state.stand_in_of(slot).unwrap(), other];
+
+    for [moved, stays] in [pair, [pair[1], pair[0]]] {
+        let change = Command::SetZone { node: moved.host(), zone: cluster.state.host_of(stays).zone.clone() };
+        assert!(matches!(cluster.command(change), Err(Refusal::StandInSharesZone { .. })));
+    }
+    assert_eq!(cluster.command(Command::SetZone { node: pair[0].host(), zone: "new".into() }), Ok(()));
 }

@@ -13,6 +13,7 @@ mod aliases;
 mod context;
 mod counters;
 mod damage;
+mod emptying;
 mod fair_shares;
 mod fencing;
 mod fill_meter;

@@ -275,6 +275,14 @@ pub enum Refusal {
         "{name} may have data that no snapshot keeps\n  next:  take a snapshot of it, and run paddock mirror rejoin"
     )]
     Diverged { name: String },
+    #[error("cannot give up {what}\n  cause: {cause}\n  next:  {next}")]
+    MayBeNeeded { what: String, cause: String, next: String },
+    #[error(
+        "cannot move {node} to {zone} now\n  \
+         cause: a drive stands in for an absent one, and would then share a zone with another copy\n  \
+         next:  start the absent node or end its maintenance, run paddock wait, and repeat this"
+    )]
+    StandInSharesZone { node: String, zone: String },
 }
 
 /// Why nodes may not stop now.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use paddock_types::{DriveId, Epoch, NodeId, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Absence, Member, MemberState, Protection, Session, Topology};
+use crate::{Absence, Contents, Member, MemberState, Protection, Session, Topology};
 
 /// A drive that has failed a write goes `Out` after this many leases. Its node tries to open it again meanwhile.
 const LEASES_AFTER_ERRORS: u32 = 2;
@@ -46,6 +46,8 @@ pub struct Drive {
     /// It is to be erased, and formatted with a new key.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub conversion: Option<crate::Conversion>,
+    #[serde(default, with = "paddock_types::added")]
+    pub contents: Contents,
 }
 
 /// What a node has found out about a drive. The texts are only shown.
@@ -67,7 +69,7 @@ pub struct Outage {
     pub absence: Absence,
 }
 
-/// Why a running node does without a drive. Each later one is better evidence that the drive will not come back.
+/// Why a running node does without a drive. Of the first three, each later one is better evidence that the drive will not come back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trouble {
     /// The node has not found it, or has yet to open it.
@@ -76,6 +78,8 @@ pub enum Trouble {
     Hung,
     /// A write or a sync has failed.
     Errors,
+    /// Its node is overwriting it, for a conversion.
+    Erasing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,9 +122,12 @@ impl Drive {
     /// Whether a report of this trouble would add to what is known. None is taken back, so a reboot does not give a
     /// failed drive a new grace period.
     pub fn is_news(&self, trouble: Trouble, problem: &str) -> bool {
-        self.outage
-            .as_ref()
-            .is_none_or(|known| (trouble, !problem.is_empty()) > (known.trouble, !known.problem.is_empty()))
+        self.outage.as_ref().is_none_or(|known| match (known.trouble, trouble) {
+            (known, Trouble::Erasing) => known == Trouble::Missing,
+            // A node that starts has yet to look at the drive.
+            (Trouble::Erasing, _) => trouble != Trouble::Missing || !problem.is_empty(),
+            _ => (trouble, !problem.is_empty()) > (known.trouble, !known.problem.is_empty()),
+        })
     }
 
     /// Whether the log has a watermark of the latest rejoin. Until it has, the drive answers no read and stores no
@@ -157,6 +164,7 @@ impl Drive {
             left_at,
             lost_at,
             unproven_rejoins,
+            contents: if self.contents.are_wanted() { Contents::default() } else { self.contents },
             ..self.clone()
         }
     }
@@ -207,10 +215,11 @@ impl Topology {
 
     /// Whether nothing on the drive is wanted any more.
     pub fn is_given_up(&self, drive: DriveId) -> bool {
-        self.host_of(drive).is_given_up || self.expect_drive(drive).is_removed()
+        let record = self.expect_drive(drive);
+        self.host_of(drive).is_given_up || record.is_removed() || !record.contents.are_wanted()
     }
 
-    /// The drives that have an outage, or are being removed. This does not visit the others.
+    /// The drives that have an outage, or are being removed or converted. This does not visit the others.
     pub fn drives_needing_care(&self) -> impl Iterator<Item = (DriveId, &Drive)> {
         self.members.needing_care().map(|drive| (drive, self.expect_drive(drive)))
     }
@@ -226,7 +235,7 @@ impl Topology {
         {
             Some(Trouble::Errors) => of_host.min(self.settings.lease * LEASES_AFTER_ERRORS),
             Some(Trouble::Hung) => of_host.min(self.settings.lease * LEASES_AFTER_HANG),
-            Some(Trouble::Missing) | None => of_host,
+            Some(Trouble::Missing | Trouble::Erasing) | None => of_host,
         }
     }
 

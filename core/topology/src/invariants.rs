@@ -17,6 +17,9 @@ impl Topology {
                 member.name
             );
         }
+        for (drive, _) in self.drives().filter(|(_, it)| !it.contents.are_wanted()) {
+            assert!(self.is_leaving(drive), "{} is in service, and given up", self.drive_label(drive));
+        }
     }
 
     /// `users` has the number of disks in each slot.

@@ -10,6 +10,7 @@ mod apply;
 mod cost;
 mod damage;
 mod drive;
+mod emptying;
 mod encryption;
 mod epoch;
 mod era;
@@ -51,7 +52,8 @@ pub use apply::{Change, HostChange, MAX_MOVES_INTO_NODE, NodeCredentials, Scratc
 pub use cost::WORK_OF_LEVELLINGS;
 pub use damage::BlockId;
 pub use drive::{Drive, DriveInfo, DriveRemoval, Outage, Trouble};
-pub use encryption::{Conversion, ENCRYPTED_DRIVES, Protection};
+pub use emptying::{Contents, EMPTIED_STORES};
+pub use encryption::{BEING_ERASED, CONVERSION_STAGES, Conversion, ENCRYPTED_DRIVES, Protection};
 pub use epoch::{Causes, EpochRecord};
 pub use era::{Era, EraCause, EraStart, LOST_CHANGES};
 pub use event::{Arrival, Departure, DriveArrival, DriveDeparture, Elapsed, PlannedMove, Rebalance};

@@ -48,7 +48,7 @@ pub struct Member {
     /// The latest boot in which it has asked to vote, and the entry that says so.
     pub voter_boot: (VoterBoot, Position),
     pub intent: Intent,
-    /// Nothing on its drives is wanted any more: since it last rejoined, it has retired or been removed by force.
+    /// Nothing on its drives is wanted any more: since it last rejoined, it has retired with all of them, or been removed by force.
     pub is_given_up: bool,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,

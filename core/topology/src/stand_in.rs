@@ -7,11 +7,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_placement::PoolId;
+use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, NodeId, ReserveAccess, SEATS, Seats, SlotId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{MemberState, Move, Reports, Seat, Standing, Topology, UNPLANNED_STAND_INS, store_of};
+use crate::{MemberState, Move, Reports, Seat, Slot, Standing, Topology, UNPLANNED_STAND_INS, store_of};
+
+/// A full list of damage may leave out any block, so none of that drive's slots gets a stand-in.
+const FULL_LISTS_BAR_STAND_INS: Feature = Feature::since(Format::FIFTH);
+
+/// No move takes a stand-in out of another replica's zone, so a change of zone that would put it there is refused.
+const STAND_INS_KEEP_THEIR_ZONE: Feature = Feature::since(Format::FIFTH);
 
 /// The drives that may stand in.
 #[derive(Debug, Default)]
@@ -51,6 +58,22 @@ impl Topology {
     /// In how many slots the node's drives stand in.
     pub fn host_stand_in_count(&self, node: NodeId) -> usize {
         self.drives_of(node).map(|(drive, _)| self.stand_in_slots(drive).count()).sum()
+    }
+
+    /// Whether this zone for the node would put a stand-in, or one that is being appointed, into that of another replica.
+    pub(crate) fn would_share_zone_with_stand_in(&self, node: NodeId, zone: &str) -> bool {
+        let zone_of = |drive: DriveId| if drive.host() == node { zone } else { &self.host_of(drive).zone };
+        let conflicts = |slot: Slot| {
+            let seated = slot.seats.iter().enumerate().filter_map(|(nth, it)| Some((nth, it.stand_in?)));
+            let appointed = slot.moving.and_then(|it| Some((it.seat, it.stand_in()?)));
+            seated.chain(appointed).any(|(seat, stand_in)| {
+                let mut others = slot.homes().into_iter().enumerate().filter(|&(nth, _)| nth != seat);
+                others.any(|(_, it)| {
+                    zone_of(it) == zone_of(stand_in) && [it.host(), stand_in.host()].contains(&node)
+                })
+            })
+        };
+        self.has(STAND_INS_KEEP_THEIR_ZONE) && self.slots().filter_map(|(id, _)| self.slot(id)).any(conflicts)
     }
 
     /// Whether the drive's node is reserved for maintenance, and the drive has not rejoined since.
@@ -117,7 +140,11 @@ impl Spares {
         for (node, member) in state.members() {
             by_zone.entry((member.pool, &member.zone)).or_default().push(node);
         }
-        let damaged = state.listed_blocks().map(|block| block.object.slot).collect();
+        let mut damaged = FxHashSet::from_iter(state.listed_blocks().map(|block| block.object.slot));
+        if state.has(FULL_LISTS_BAR_STAND_INS) {
+            let full = state.damage_lists().filter(|&(drive, _)| state.has_full_list(drive));
+            damaged.extend(full.flat_map(|(drive, _)| state.slots_of(drive)));
+        }
         let mut spares = Self { damaged, epoch: state.epoch(), ..Self::default() };
         if state.has(UNPLANNED_STAND_INS) {
             spares.crowded = crowded.to_vec();

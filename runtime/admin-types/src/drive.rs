@@ -32,9 +32,12 @@ super::json! {
         /// Whether its data is encrypted at rest.
         #[serde(default)]
         pub encrypted: bool,
-        /// Whether it is being emptied and erased, to be formatted with a new key.
+        /// Whether it is being emptied, erased, formatted with a new key, and filled again.
         #[serde(default)]
         pub being_encrypted: bool,
+        /// Whether only the last of those steps is left.
+        #[serde(default)]
+        pub refilling: bool,
         /// Changes whenever it is formatted anew, as for a change of its key.
         #[serde(default)]
         pub store_id: String,

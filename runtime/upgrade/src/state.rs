@@ -144,6 +144,7 @@ fn drive(node: NodeId, old: &old::Member, summaries: &Summaries) -> Drive {
         lost_at: old.continuity.lost_at,
         unproven_rejoins: Vec::new(),
         conversion: None,
+        contents: Default::default(),
         last_report: summary.map_or(old.watermark, |it| it.watermark),
         is_earlier_state: false,
     }

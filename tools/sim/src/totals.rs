@@ -61,6 +61,8 @@ pub enum Work {
     SlowLinkTrials,
     EpochsBesideSlowLinks,
     FormatRises,
+    /// Stores that were erased, to be encrypted.
+    Conversions,
     /// The private disks that a run ends with.
     PrivateDisks,
     /// The same for the disks of a second pool, and the clones that lie on another pool.

@@ -62,6 +62,7 @@ fn two_pools_keep_their_copies_apart_through_every_kind_of_fault() {
 fn single_drives_fail_and_change_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::ManyDrives], SEEDS / 2);
     assert!(totals.work[&Work::DriveFailures] > SEEDS / 16);
+    assert!(totals.work[&Work::Conversions] > SEEDS / 50);
     for fault in [Fault::BrokenDrive, Fault::StuckDrive, Fault::ExchangedDrive, Fault::DriveChange] {
         assert!(totals.faults[&fault] > SEEDS / 16, "too few {fault:?}");
     }

@@ -529,3 +529,18 @@ impl Rig {
 fn backup(dir: &Path) -> PathBuf {
     dir.join("backup")
 }
+
+#[test]
+fn a_drive_that_the_configuration_has_lost_is_added_again_with_its_store() {
+    let rig = Rig::with(&Options { nodes: 3, drives: 2.try_into().unwrap(), ..rig::options() });
+    let second = || rig.json::<Vec<Drive>>("drive list n3").remove(1);
+    let (old, file) = (second(), rig.process("n3").command.last().unwrap().clone());
+    rig.stop(&["n3"]).unwrap();
+    Config::set_drive(file.as_ref(), 2.try_into().unwrap(), None, &[]).unwrap();
+    rig.start(&["n3"]).unwrap();
+    until("the drive is missed", || second().problem.is_some_and(|it| it.contains("does not list it")));
+
+    rig.run(&format!("drive add n3 {} --wait", old.path));
+
+    assert_eq!((second().state, second().store_id), (NodeState::Up, old.store_id));
+}

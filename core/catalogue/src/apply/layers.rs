@@ -4,12 +4,10 @@
 //! its clones then start again, and find the layers as they are now. No other disk notices.
 
 use paddock_state_base::{Outcome, Refusal, SnapshotId, Unfinished, check_name, require};
-use paddock_types::{DiskId, GatewayId, Generation, LayerId, Position};
+use paddock_types::{DiskId, GatewayId, Generation, LayerId};
 
 use super::Change;
-use crate::{
-    Catalogue, Disk, DiskRecovery, History, Layer, Recovered, Snapshot, Transfer, TransferSource, Writers,
-};
+use crate::{Catalogue, Disk, History, Layer, Snapshot, Transfer, TransferSource, Writers};
 
 /// Bounds the layers that one read looks through.
 const MAX_SNAPSHOTS: usize = 256;
@@ -70,28 +68,6 @@ impl Change<'_> {
         }
         let is_clone = self.state.base(self.disk(id)?.top).is_some();
         self.disk_mut(id).history.flattening = is_clone;
-        self.review_layers(id);
-        Ok(())
-    }
-
-    pub(super) fn recover(&mut self, id: DiskId, takes_doubtful: bool) -> Outcome {
-        self.disk(id)?;
-        self.disk_mut(id).history.recovery =
-            Some(DiskRecovery { asked_at: self.state.position, outcome: None, takes_doubtful });
-        self.review_layers(id);
-        Ok(())
-    }
-
-    pub fn recovered(
-        &mut self,
-        id: DiskId,
-        generation: Generation,
-        asked_at: Position,
-        outcome: Recovered,
-    ) -> Outcome {
-        self.state.check_attached(id, generation)?;
-        require(self.disk(id)?.history.pending_recovery() == Some(asked_at))?;
-        self.disk_mut(id).history.recovery.as_mut().expect("it is pending").outcome = Some(outcome);
         self.review_layers(id);
         Ok(())
     }
@@ -328,6 +304,7 @@ impl Change<'_> {
             self.suspect_loss(id);
         }
         self.replace_top(id, Some(parent));
+        self.end_recovery(id);
         let (generation, disk) = (self.generation(), self.disk_mut(id));
         (disk.history.pending, disk.history.rolled_back) = (None, Some(generation));
         self.set_unfinished(id, None);

@@ -11,6 +11,7 @@ mod floors;
 mod groups;
 mod layers;
 mod reconciliation;
+mod recovery;
 mod removal;
 mod suspicions;
 

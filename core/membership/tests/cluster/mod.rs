@@ -340,6 +340,7 @@ impl Cluster {
         loop {
             self.report_epoch();
             let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
+            events.extend(self.words_of_empty_stores());
             events.extend(if self.fills { self.move_reports() } else { Vec::new() });
             if !events.is_empty() {
                 self.order_all(events);
@@ -360,6 +361,16 @@ impl Cluster {
                 stores.entry(drive).epoch = self.state.epoch();
             }
         }
+    }
+
+    pub fn words_of_empty_stores(&self) -> Vec<Event> {
+        let is_empty = |&(drive, _): &(DriveId, _)| {
+            self.state.awaits_emptying(drive)
+                && store_of(&self.reports, drive).is_some_and(|it| !it.has_copies)
+        };
+        let as_of = self.state.epoch();
+        let empty = self.state.drives().filter(is_empty);
+        empty.map(|(drive, it)| Event::Emptied { drive, rejoin_epoch: it.rejoin_epoch, as_of }).collect()
     }
 
     pub fn health(&self) -> Health {

@@ -122,7 +122,10 @@ impl Operation {
         io: &mut QuorumIo,
         found: Blocks,
     ) -> Result<Option<PieceResult>, IoError> {
+        let disk = cx.view.disk(self.io_target.disk());
         match self.lost.take() {
+            // The order has ended while this read waited, perhaps for the very drive that has a good copy.
+            _ if disk.is_none_or(|it| it.history.pending_recovery().is_none()) => Ok(Some(PieceResult::Done)),
             None if !found.has_damage() => Ok(Some(PieceResult::Done)),
             None => {
                 self.lost = Some(Box::new(found.without_data()));

@@ -11,6 +11,7 @@ impl Change<'_> {
     pub fn go_on_with_two_holders(&mut self, slot: SlotId, must_run: bool) {
         self.state.slots.set_move(slot, None);
         let before = self.state.slot(slot).expect("the plan lists slots in use");
+        self.scratch.changed_drives.extend(before.homes());
         for Seat { drive, .. } in before.seats {
             let is_earlier_state = before.standing_of(drive) == Some(Standing::Lost)
                 && self.state.expect_drive(drive).is_earlier_state;
@@ -38,6 +39,7 @@ impl Change<'_> {
         let replacements = self.state.replacements(slot);
         for seat in self.state.slot(slot).expect("the plan lists slots in use").seats {
             let drive = seat.drive;
+            self.scratch.changed_drives.insert(drive);
             let replacement = replacements.iter().find(|step| step.outgoing_replica == drive);
             let change = match replacement {
                 Some(step) => SeatChange::Taken(step.incoming_replica, self.epoch),

@@ -76,11 +76,11 @@ pub fn remove_pool(name: &str) -> Rules<'_> {
         .sets(existence_of_pool(name))
 }
 
-pub fn remove_drive(drive: DriveId) -> Rules<'static> {
+pub fn remove_drive(drive: DriveId, force: bool) -> Rules<'static> {
     Rules::new(
         Format::ANY,
-        move |state| format!("drive remove {}", state.drive_label(drive)),
-        move |change| change.remove_drive(drive),
+        move |state| format!("drive remove {}{}", state.drive_label(drive), flag("--force", force)),
+        move |change| change.remove_drive(drive, force),
     )
     .sets(removal_of(drive))
 }

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_state_base::{Outcome, Refusal, require};
+use paddock_state_base::{Feature, Format, Outcome, Refusal, require};
 use paddock_types::{DriveId, Epoch, NodeId, Watermark};
 
 use super::Change;
 use crate::{
-    Absence, Arrival, BlockId, Drive, DriveArrival, DriveDeparture, DriveInfo, DriveRemoval, MemberState,
-    Outage, Trouble,
+    Absence, Arrival, BlockId, CONVERSION_STAGES, Contents, Conversion, Drive, DriveArrival, DriveDeparture,
+    DriveInfo, DriveRemoval, EMPTIED_STORES, MemberState, Outage, Trouble,
 };
+
+/// A draining drive is only `Away` while its node is, and so keeps its stand-ins.
+const DRAINS_OUTLAST_REBOOTS: Feature = Feature::since(Format::FIFTH);
 
 impl Change<'_> {
     /// Refuses the whole arrival unless every drive in it may arrive.
@@ -58,7 +61,7 @@ impl Change<'_> {
 
     /// Returns whether the drive has lost data.
     ///
-    /// A removed drive's number is free for another store. Its own store retires again, if a late event brings that back.
+    /// A removed drive's number is free for another store. Its own store drains and retires again.
     fn take_in(&mut self, drive: DriveId, arrival: &DriveArrival) -> bool {
         self.state.lost_entries.set_aside.remove(&drive);
         let is_free =
@@ -68,6 +71,8 @@ impl Change<'_> {
             return false;
         }
         let has_lost_data = self.review_seats(drive, arrival);
+        let after_erasing = self.state.has(CONVERSION_STAGES).then_some(Conversion::Refilling);
+        self.scratch.changed_drives.insert(drive);
         self.state.members.update_drive(drive, |record| {
             if has_lost_data {
                 // What the drive has lost, it acknowledged before it left.
@@ -75,7 +80,8 @@ impl Change<'_> {
             }
             (record.state, record.outage) = (MemberState::CatchingUp, None);
             record.removal = record.removal.map(|_| DriveRemoval::Draining);
-            record.end_conversion_by(arrival);
+            record.contents = Contents::default();
+            record.end_erasing_by(arrival, after_erasing);
             record.count_rejoin();
             record.rejoins = record.rejoins.wrapping_add(1);
             let previous_rejoin = std::mem::replace(&mut record.rejoin_epoch, self.epoch);
@@ -109,6 +115,7 @@ impl Change<'_> {
             is_earlier_state: false,
             unproven_rejoins: Vec::new(),
             conversion: None,
+            contents: Contents::default(),
         };
         self.state.members.insert_drive(drive, record);
     }
@@ -125,6 +132,7 @@ impl Change<'_> {
                 Trouble::Missing => "went missing",
                 Trouble::Hung => "hung",
                 Trouble::Errors => "failed",
+                Trouble::Erasing => "closed to be erased",
             };
             self.scratch.causes.name(self.state.drive_label(drive), action);
         }
@@ -142,10 +150,11 @@ impl Change<'_> {
         self.recall_unsteady_nodes();
     }
 
-    /// Makes the drive `Away` or `Out`, unless it is `Out` already. One that is being removed gets no grace period.
+    /// Makes the drive `Away` or `Out`, unless it is `Out` already. One that is draining gets no grace period of its own.
     pub(super) fn take_out(&mut self, drive: DriveId, state: MemberState) {
         let record = self.state.expect_drive(drive);
-        let state = if record.removal.is_some() { MemberState::Out } else { state };
+        let shares_grace = self.state.has(DRAINS_OUTLAST_REBOOTS) && record.outage.is_none();
+        let state = if record.removal.is_some() && !shares_grace { MemberState::Out } else { state };
         if record.state >= state {
             return;
         }
@@ -155,6 +164,9 @@ impl Change<'_> {
             }
             record.state = state;
         });
+        if state == MemberState::Out {
+            self.scratch.changed_drives.insert(drive);
+        }
         self.call_off_moves_into(drive);
     }
 
@@ -215,9 +227,18 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn remove_drive(&mut self, drive: DriveId) -> Outcome {
+    /// A drive that runs offers its copies even under `force`.
+    pub(super) fn remove_drive(&mut self, drive: DriveId, force: bool) -> Outcome {
+        self.drain_drive(drive)?;
+        if force && self.state.has(EMPTIED_STORES) && !self.state.is_present(drive) {
+            self.state.members.update_drive(drive, |record| record.contents = Contents::Abandoned);
+        }
+        Ok(())
+    }
+
+    fn drain_drive(&mut self, drive: DriveId) -> Outcome {
         let record = self.drive(drive)?;
-        if record.removal.is_some() && record.conversion.is_none() {
+        if record.removal.is_some() && record.conversion.is_none() && record.state != MemberState::Away {
             return Ok(());
         }
         let stays = |other: &Drive| {
@@ -243,6 +264,7 @@ impl Change<'_> {
             None => {}
         }
         self.state.members.update_drive(drive, |record| (record.removal, record.conversion) = (None, None));
+        self.review_contents(drive);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Begins and ends the [conversion](crate::Conversion) of a drive.
 
-use paddock_state_base::{Outcome, Refusal};
-use paddock_types::DriveId;
+use paddock_state_base::{Outcome, Refusal, require};
+use paddock_types::{DriveId, Epoch};
 
 use super::Change;
 use crate::{Conversion, Drive, DriveArrival, DriveRemoval, Protection};
@@ -33,6 +33,7 @@ impl Change<'_> {
                 return refuse("no other drive can take its copies", next);
             }
             Conversion::AfterDraining => Some(DriveRemoval::Draining),
+            Conversion::Refilling => return Err(Refusal::Stale),
             Conversion::InPlace => {
                 if let Some(peer) = self.state.unreliable_peer_of(drive) {
                     let peer = self.state.drive_label(peer);
@@ -44,17 +45,24 @@ impl Change<'_> {
             }
         };
         self.state.members.update_drive(drive, |it| (it.removal, it.conversion) = (removal, Some(wanted)));
+        self.review_contents(drive);
         self.drive_cause(drive, "began to be encrypted");
+        Ok(())
+    }
+
+    pub fn refilled(&mut self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
+        require(self.current_drive(drive, rejoin_epoch)?.conversion == Some(Conversion::Refilling))?;
+        self.state.members.update_drive(drive, |record| record.conversion = None);
         Ok(())
     }
 }
 
 impl Drive {
-    /// Only another store ends a conversion. The old one rejoins after each restart until it is erased.
-    pub(super) fn end_conversion_by(&mut self, arrival: &DriveArrival) {
+    /// Only another store ends the erasing. The old one rejoins after each restart until it is erased.
+    pub(super) fn end_erasing_by(&mut self, arrival: &DriveArrival, next: Option<Conversion>) {
         let is_new = arrival.watermark.store != self.watermark.store;
         if self.conversion.is_some() && is_new && arrival.info.protection == Protection::Encrypted {
-            (self.removal, self.conversion) = (None, None);
+            (self.removal, self.conversion) = (None, next);
         }
     }
 }

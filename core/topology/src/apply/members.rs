@@ -8,14 +8,14 @@ use paddock_types::{DriveId, Epoch, GatewayId, NodeId, SEATS};
 
 use super::{Change, HostChange};
 use crate::{
-    Absence, Arrival, Departure, Drive, DriveArrival, Elapsed, HeartbeatId, Intent, Member, MemberState,
-    NAMED_ADDRESSES, Reach, Session, Stock, Suspicion, VoterBoot, Watermarks,
+    Absence, Arrival, Departure, Drive, DriveArrival, EMPTIED_STORES, Elapsed, HeartbeatId, Intent, Member,
+    MemberState, NAMED_ADDRESSES, Reach, Session, Stock, Suspicion, VoterBoot, Watermarks,
 };
 
 impl Change<'_> {
-    ///
-    /// `rescuers` are the listed drives that may have a block which is lost elsewhere.
-    pub fn arrive(&mut self, arrival: &Arrival, rescuers: &[DriveId]) -> Outcome {
+    /// `rescuers` are the listed drives that may bring a removed node back. `may_forget` says whether a new host may take
+    /// the name of a removed one, which bars that for good.
+    pub fn arrive(&mut self, arrival: &Arrival, rescuers: &[DriveId], may_forget: Outcome) -> Outcome {
         let node = NodeId::of(&arrival.name);
         let Some(member) = self.state.member(node) else {
             self.check_drives(arrival)?;
@@ -49,6 +49,7 @@ impl Change<'_> {
             if !is_rebuilt {
                 return Err(Refusal::Removed { name: arrival.name.clone() });
             }
+            may_forget?;
             return self.join(node, arrival);
         }
         // A new host that was forced to vote, and then restarted, has not revoked the former one.
@@ -58,6 +59,9 @@ impl Change<'_> {
         // The removal was meant for the former host. It may have waited for a node to take that one's slots.
         if is_rebuilt && self.state.expect_member(node).intent == Intent::Remove {
             self.state.members.update(node, |member| member.intent = Intent::Serve);
+            for drive in self.drives_of(node) {
+                self.review_contents(drive);
+            }
         }
         self.rejoin(node, arrival);
         let has_lost_data = self.follow_arrival_of_node(node, arrival);
@@ -230,10 +234,13 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub fn retire(&mut self, node: NodeId) -> Outcome {
+    /// `may_go` is whether each of its drives may. One that is absent can still bring the node back.
+    pub fn retire(&mut self, node: NodeId, may_go: bool) -> Outcome {
         self.member(node)?;
-        require(self.state.may_retire(node))?;
-        self.state.members.update(node, |member| member.is_given_up = true);
+        require(self.state.may_retire(node) && may_go)?;
+        let is_given_up = !self.state.has(EMPTIED_STORES)
+            || self.state.drives_of(node).all(|(drive, _)| self.state.is_given_up(drive));
+        self.state.members.update(node, |member| member.is_given_up = is_given_up);
         self.put_out(node, "left for good");
         Ok(())
     }
@@ -254,6 +261,9 @@ impl Change<'_> {
             Intent::Remove => member.removed_serial = member.removed_serial.max(serial),
             Intent::Serve | Intent::Drain => member.is_given_up = false,
         });
+        for drive in self.drives_of(node) {
+            self.review_contents(drive);
+        }
         Ok(())
     }
 
@@ -275,6 +285,10 @@ impl Change<'_> {
 
     pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
+        self.member(node)?;
+        if self.state.would_share_zone_with_stand_in(node, zone) {
+            return Err(Refusal::StandInSharesZone { node: self.state.name_of(node), zone: zone.into() });
+        }
         self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
         self.state.find_zone_conflicts();
         Ok(())

@@ -6,6 +6,7 @@
 mod accept_loss;
 pub mod commands;
 mod drives;
+mod emptying;
 mod encryption;
 mod era;
 mod gateways;
@@ -23,9 +24,10 @@ mod signed_watermarks;
 mod suspicion;
 
 use std::cell::{Cell, OnceCell};
+use std::collections::BTreeSet;
 
 use paddock_state_base::Part;
-use paddock_types::{Epoch, GatewayId, Position};
+use paddock_types::{DriveId, Epoch, GatewayId, Position};
 
 use self::move_index::MoveIndex;
 use crate::{Causes, Topology};
@@ -47,6 +49,8 @@ pub struct Scratch {
     pub causes: Causes,
     /// The gateways that have come or gone. The caller takes them after each event, and reviews their disks.
     pub changed_hosts: Vec<HostChange>,
+    /// The drives that have rejoined, gone `Out`, or had a part in an accepted loss. The caller takes them after the entry.
+    pub changed_drives: BTreeSet<DriveId>,
     move_index: OnceCell<MoveIndex>,
     moves_passed_over: Cell<usize>,
     holds_handovers: bool,

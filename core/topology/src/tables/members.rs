@@ -184,9 +184,11 @@ impl Members {
                         && !record.is_removed()
                 }
                 MemberState::Away => {
-                    record.removal.is_none()
+                    !record.is_removed()
                         && (host.state == MemberState::Away
-                            || (host.state.is_present() && record.outage.is_some()))
+                            || (host.state.is_present()
+                                && record.outage.is_some()
+                                && record.removal.is_none()))
                 }
                 MemberState::Out => true,
             };
@@ -233,7 +235,8 @@ impl Members {
 
     /// Unlike [`Self::insert_drive`], this leaves the record of the drive's node as it is.
     pub fn index_drive(&mut self, drive: DriveId, record: Arc<Drive>) {
-        let needs_care = (record.outage.is_some() || record.removal.is_some()) && !record.is_removed();
+        let needs_care = (record.outage.is_some() || record.removal.is_some() || record.conversion.is_some())
+            && !record.is_removed();
         include(&mut self.needing_care, drive, needs_care);
         let epochs = |it: &Drive| (it.left_at, it.rejoin_epoch);
         if self.drive(drive).map(epochs) != Some(epochs(&record)) {

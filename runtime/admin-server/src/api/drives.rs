@@ -7,7 +7,9 @@ use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Drive, Growth, Kind, MaintenanceReservation, Name, NewDrive, Preview, Problem};
 use paddock_daemon::{CandidateError, DaemonError, DriveError};
 use paddock_membership::words::natural;
-use paddock_membership::{self as membership, Command, Conversion, Protection, View, store_of};
+use paddock_membership::{
+    self as membership, Command, Conversion, EMPTIED_STORES, Protection, View, store_of,
+};
 use paddock_types::{DriveId, NodeId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -74,7 +76,7 @@ pub(super) async fn replace(
     cluster.note(if force { words + " --force" } else { words }).await?;
     let (view, handle) = (cluster.view().await?, &cluster.handle);
     if !force {
-        check_loss(&view, NodeId::of(handle.name()).drive(number.get()))?;
+        view.check_loss_of_drive(NodeId::of(handle.name()).drive(number.get()))?;
     }
     handle.replace_drive(number, new.path.into(), new.capacity_bytes).await.map_err(drive_problem)?;
     Ok(Json(Name { name: format!("{}/{number}", handle.name()) }))
@@ -123,9 +125,9 @@ pub(super) async fn remove(
     let make = |view: &View| {
         let drive = find_drive(view, &name, number)?;
         if !force {
-            check_loss(view, drive)?;
+            view.check_loss_of_drive(drive)?;
         }
-        Ok(Command::RemoveDrive { drive })
+        Ok(Command::RemoveDrive { drive, force: force && view.has(EMPTIED_STORES) })
     };
     cluster.command(key, make).await.map(drop)
 }
@@ -156,7 +158,7 @@ pub(super) async fn encrypt(
     let refusal = || Problem::new(Kind::Unsafe, "cannot_encrypt", format!("cannot encrypt {name}/{number}"));
     let begun = view.drive(drive).and_then(|it| it.conversion);
     // The state does not show a replica that is up and yet misses writes. Those would be left with one copy.
-    if force && begun != Some(Conversion::InPlace) {
+    if force && matches!(begun, None | Some(Conversion::AfterDraining)) {
         let node = MaintenanceReservation { nodes: vec![name.clone()], ..MaintenanceReservation::default() };
         match await_other_zones(&cluster, &node, paddock_health::reason_not_to_stop).await {
             Err(ApiError(Problem { kind: Kind::Unsafe, cause: Some(cause), .. })) => {
@@ -203,7 +205,7 @@ pub(super) async fn preview_removal(
     Path((name, number)): Path<(String, u16)>,
 ) -> JsonResult<Preview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
-    let command = Command::RemoveDrive { drive: find_drive(&view, &name, number)? };
+    let command = Command::RemoveDrive { drive: find_drive(&view, &name, number)?, force: true };
     let preview = run_blocking(move || paddock_health::Preview::of(&view, &reports, &command)).await?;
     Ok(Json(describe_preview(preview)))
 }
@@ -218,7 +220,7 @@ pub(super) async fn check_removal(
     Path((name, number)): Path<(String, u16)>,
 ) -> Result<(), ApiError> {
     let view = cluster.view().await?;
-    Ok(check_loss(&view, find_drive(&view, &name, number)?)?)
+    Ok(view.check_loss_of_drive(find_drive(&view, &name, number)?)?)
 }
 
 fn for_the_log(new: &NewDrive) -> Result<&str, Problem> {
@@ -230,13 +232,6 @@ fn for_the_log(new: &NewDrive) -> Result<&str, Problem> {
         ));
     }
     Ok(&new.path)
-}
-
-fn check_loss(view: &View, drive: DriveId) -> Result<(), Problem> {
-    let Some(cause) = view.reason_to_keep(drive) else { return Ok(()) };
-    Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot give up {}", view.drive_label(drive)))
-        .because(cause)
-        .next("paddock status; if the drive is gone for good, remove or replace it with --force"))
 }
 
 fn find_drive(view: &View, node: &str, number: u16) -> Result<DriveId, Problem> {
@@ -270,6 +265,7 @@ fn describe(report: &ClusterReport, id: DriveId, drive: &membership::Drive) -> D
         rebuilding: view.has_incomplete_copies(id),
         encrypted: drive.info.protection == Protection::Encrypted,
         being_encrypted: drive.conversion.is_some(),
+        refilling: drive.conversion == Some(Conversion::Refilling),
         store_id: format!("{:016x}", drive.watermark.store.0),
     }
 }

@@ -55,6 +55,8 @@ impl From<Refusal> for ApiError {
             },
             Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
             Refusal::NoSuchDrive => (Kind::NotFound, "no_such_drive"),
+            Refusal::MayBeNeeded { .. } => (Kind::Unsafe, "unsafe_to_remove"),
+            Refusal::StandInSharesZone { .. } => (Kind::Unsafe, "stand_in_shares_zone"),
             Refusal::LastDrive { .. } => (Kind::Conflict, "last_drive"),
             Refusal::CannotEncrypt { .. } => (Kind::Unsafe, "cannot_encrypt"),
             Refusal::NoSuchPool { .. } => (Kind::Invalid, "no_such_pool"),

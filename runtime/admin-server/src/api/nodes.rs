@@ -58,22 +58,12 @@ pub(super) async fn change(
     let make = |view: &View| {
         let command = command(view, &name, change, force)?;
         if let Command::RemoveNode { node, force: false, .. } = command {
-            check_removal(view, node)?;
+            view.check_loss_of_node(node)?;
             check_guests(view, node)?;
         }
         Ok(command)
     };
     cluster.command(key, make).await.map(drop)
-}
-
-/// A drive that is running hands its good copies over before it goes.
-fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
-    let Some(cause) = view.drives_of(node).find_map(|(drive, _)| view.reason_to_keep(drive)) else {
-        return Ok(());
-    };
-    Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot remove {}", view.name_of(node)))
-        .because(cause)
-        .next("start it first; if it is gone for good, add --force"))
 }
 
 /// A removed node exits, and the guests of its gateway would then wait for good.
@@ -109,7 +99,8 @@ pub(super) async fn preview(
     Json(change): Json<NodeChange>,
 ) -> JsonResult<Preview> {
     let report = cluster.report(Freshness::default()).await?;
-    let command = command(&report.view, &name, change, false)?;
+    // Whether a removal needs force is for the removal itself to say.
+    let command = command(&report.view, &name, change, true)?;
     let preview =
         run_blocking(move || paddock_health::Preview::of(&report.view, &report.reports, &command)).await?;
     Ok(Json(describe_preview(preview)))

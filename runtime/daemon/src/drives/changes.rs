@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use paddock_device::{CandidateError, StoreFile, is_block_device, serial_of};
 use paddock_membership::View;
+use paddock_page_store::format::Label;
 use paddock_store_api::Device;
 use paddock_types::{DriveId, NodeId};
 use tokio::sync::oneshot;
@@ -199,12 +200,13 @@ impl Drives {
         drive.state().config = config;
     }
 
-    /// A new drive may have been given the number of a removed one, and have yet to join. But one that is being erased
-    /// is the removed one, and would join once it had been formatted.
+    /// A new drive may have been given the number of a removed one, and have yet to join. So may the removed store, if it
+    /// was never emptied. But a drive that is being erased would join once it had been formatted.
     fn may_be_newcomer(&self, drive: &Drive, removed: &paddock_membership::Drive) -> bool {
         let status = drive.status(self.host.clock.now());
         matches!(drive.state().phase, Phase::Opening | Phase::Unformatted | Phase::Open(_))
-            && status.report.is_none_or(|it| it.watermark.store != removed.watermark.store)
+            && (self.view().may_return(drive.id)
+                || status.report.is_none_or(|it| it.watermark.store != removed.watermark.store))
     }
 
     async fn remove(&self, drive: Arc<Drive>) {
@@ -230,7 +232,7 @@ impl Drives {
     fn identify(&self, offered: &Path, capacity: Option<u64>) -> Result<Found, DriveError> {
         let path = Offer::store_path(offered);
         let known = match peek(&path, self.host.identity(1)) {
-            Contents::Drive(number) => self.get(number),
+            Contents::Drive(number) => self.get(number).or_else(|| self.unlisted_drive_at(&path)),
             Contents::Blank | Contents::Other => None,
         };
         let Some(drive) = known else {
@@ -248,7 +250,9 @@ impl Drives {
         }
         let mut config = drive.config();
         config.capacity_bytes = capacity.or(config.capacity_bytes);
-        if !config.locate().is_some_and(|listed| is_same(&listed, &path)) {
+        if self.get(drive.id.number()).is_none()
+            || !config.locate().is_some_and(|listed| is_same(&listed, &path))
+        {
             (config.path, config.serial) =
                 (path.clone(), serial_of(&path).filter(|_| is_block_device(&path)));
         }
@@ -256,6 +260,19 @@ impl Drives {
             .and_then(|file| capacity_of(config.capacity_bytes, &path, file.fixed_bytes()))
             .map_err(|cause| CandidateError::Io { path, cause })?;
         Ok(Found::Known { drive, config, capacity_bytes })
+    }
+
+    /// A store that the cluster still wants from this node, and that the configuration does not list: the host was
+    /// installed anew, or the drive was removed while it was absent, and may have a good copy of a damaged block.
+    fn unlisted_drive_at(&self, path: &Path) -> Option<Arc<Drive>> {
+        let (label, view) = (Label::find(&mut StoreFile::peek(path).ok()?).ok()?, self.view());
+        let id = label.identity.drive;
+        let record = view.drive(id).filter(|it| it.watermark.store == label.store)?;
+        let is_wanted =
+            !record.is_removed() || (view.may_return(id) && view.listed_blocks().next().is_some());
+        let config =
+            self.host.config.with_capacity(DriveConfig::new(NonZeroU16::new(id.number())?, path.into()));
+        is_wanted.then(|| Arc::new(Drive::new(id, config)))
     }
 
     fn number_for(&self, path: &Path) -> Result<NonZeroU16, DriveError> {

@@ -10,7 +10,7 @@ use std::io;
 use std::time::Duration;
 
 use paddock_device::{Eraser, FileError, StoreFile};
-use paddock_membership::Conversion;
+use paddock_membership::BEING_ERASED;
 use paddock_page_store::format::{Label, PAGE, SUPERBLOCKS};
 use paddock_store_api::OpenError;
 use paddock_types::{Epoch, StoreId};
@@ -20,7 +20,6 @@ use super::Drives;
 use super::drive::{Drive, Phase};
 use crate::DaemonError;
 
-const BEING_ERASED: &str = "it is being erased, to be encrypted";
 /// How long a closed drive waits for the log to record that. Then it serves again.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -36,22 +35,16 @@ impl Drives {
     /// Closes the drive if its turn has come. A view from before this process joined may be long out of date.
     pub(super) fn close_for_conversion(&self, drive: &Drive) -> Option<Closed> {
         let (view, open) = (self.view(), drive.open()?);
-        let record = view.drive(drive.id).filter(|it| it.conversion.is_some() && it.state.is_present())?;
-        let report = open.report().store()?;
-        let store = report.watermark.store;
-        // An old copy may be the last good one of a block, until the replica has offered it and deleted it.
-        let is_empty = !report.has_copies && report.epoch >= view.epoch();
-        let is_due = view.host_of(drive.id).session == self.handle.wait().0.plane.session
+        let (record, report) = (view.drive(drive.id)?, open.report().store()?);
+        let is_due = view.may_close_for_erasing(drive.id, &report)
+            && view.host_of(drive.id).session == self.handle.wait().0.plane.session
             && self.lease() > self.host.clock.now()
-            && self.host.key.get().is_some()
-            && record.watermark.store == store
-            && (is_empty || record.conversion == Some(Conversion::InPlace))
-            && view.may_erase_drive(drive.id);
+            && self.host.key.get().is_some();
         is_due.then(|| {
             open.stop();
             drive.set_phase(Phase::Erasing, BEING_ERASED.into());
             self.handle.wait().0.plane.tell_liveness(paddock_process::ToLiveness::DrivesChanged);
-            Closed { store, rejoin_epoch: record.rejoin_epoch }
+            Closed { store: report.watermark.store, rejoin_epoch: record.rejoin_epoch }
         })
     }
 

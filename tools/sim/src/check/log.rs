@@ -225,7 +225,8 @@ fn changes_a_member(event: &Event) -> bool {
                 | Command::SetWeight { .. }
                 | Command::SetZone { .. }
                 | Command::SetPool { .. }
-                | Command::RemoveDrive { .. },
+                | Command::RemoveDrive { .. }
+                | Command::EncryptDrive { .. },
             _
         )
     )

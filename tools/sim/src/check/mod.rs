@@ -41,6 +41,10 @@ pub enum Violation {
         "promises 1 and 4: write {tag} was acknowledged, but a loss of power would leave {replicas} (sector {sector} of disk {disk})"
     )]
     TooFewCopies { disk: DiskId, sector: u64, tag: u64, replicas: String },
+    #[error(
+        "promise 7: {drive} was given up without force, and has the last good copy of sector {sector} of disk {disk}"
+    )]
+    LastCopyGivenUp { drive: String, disk: DiskId, sector: u64 },
     #[error("promise 3: {host} has another state at position {position} than others had")]
     Disagreement { host: String, position: Position },
     #[error("promise 3: the record of epochs on {host} has a gap or a difference at epoch {epoch}")]

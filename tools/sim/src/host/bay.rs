@@ -17,6 +17,8 @@ pub(crate) struct Bay {
     pub(crate) openings: Vec<Session>,
     /// What an attempt to open it finds, for as long as that fails.
     pub(crate) defect: Option<Condition>,
+    /// Its node looks now and then whether it may erase the drive.
+    pub(crate) is_watched: bool,
 }
 
 /// What a sound drive must be able to show at the node's next rejoin. The simulator works this out from what

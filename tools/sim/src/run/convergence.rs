@@ -45,6 +45,7 @@ fn drives(world: &World) -> Option<String> {
         let is_up = |it: &Drive| {
             it.state == MemberState::Up
                 && it.removal.is_none()
+                && it.conversion.is_none()
                 && world.bay(drive).openings.last() == Some(&it.opening)
                 && world.replica(drive).is_some()
         };

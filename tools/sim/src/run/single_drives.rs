@@ -1,6 +1,6 @@
 //! The faults that hit one drive of a running node.
 
-use paddock_membership::Command;
+use paddock_membership::{Command, Conversion, ENCRYPTED_DRIVES};
 use paddock_process::Condition;
 use paddock_store_api::MemoryDevice;
 use paddock_types::{DriveId, Time};
@@ -60,7 +60,10 @@ impl Nemesis {
                     }
                     2 => world.resize_drive(drive, size_bytes),
                     3 => world.command(host, Command::KeepDrive { drive }),
-                    _ => world.command(host, Command::RemoveDrive { drive }),
+                    4 if world.head().has(ENCRYPTED_DRIVES) => {
+                        world.command(host, Command::EncryptDrive { drive, how: Conversion::AfterDraining })
+                    }
+                    _ => world.command(host, Command::RemoveDrive { drive, force: false }),
                 }
             }
         }

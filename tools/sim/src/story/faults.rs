@@ -323,9 +323,10 @@ impl Cluster {
 
     #[track_caller]
     pub fn corrupt_block_unnoticed(&mut self, node: HostId, block: Block) {
-        let (mut device, page) = (self.world.device(self.drive(node)).clone(), self.page_of(node, block));
+        let (drive, page) = (self.drive_with(node, block), self.page_of(node, block));
+        let mut device = self.world.device(drive).clone();
         device.damage(page, &[0xff; BLOCK_BYTES]);
-        self.world.put_corrupt(self.drive(node), device, page);
+        self.world.put_corrupt(drive, device, page);
     }
 
     /// Corrupts more of the last frame in a stopped node's store than its parity makes up for.
@@ -368,7 +369,8 @@ impl Cluster {
     #[track_caller]
     fn page_of(&self, node: HostId, block: Block) -> u64 {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
-        let mut copies = blocks_on(self.world.device(self.drive(node))).expect("the stamps can be read");
+        let mut copies =
+            blocks_on(self.world.device(self.drive_with(node, block))).expect("the stamps can be read");
         copies
             .retain(|&(of, it)| ObjectId { layer: object.layer, ..of } == object && it.block == range.start);
         let newest = copies.into_iter().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
@@ -404,6 +406,13 @@ impl Cluster {
     }
 
     pub fn scrub(&mut self, node: HostId) {
-        self.world.scrub(self.drive(node));
+        for drive in self.world.host(node).drives() {
+            self.world.scrub(drive);
+        }
+    }
+
+    /// The node's drive that has a seat in the block's slot, or else its first.
+    fn drive_with(&self, node: HostId, block: Block) -> paddock_types::DriveId {
+        self.slot(block).homes().into_iter().find(|it| it.host() == self.id(node)).unwrap_or(self.drive(node))
     }
 }

@@ -281,7 +281,7 @@ fn no_node_of_another_zone_may_stop_while_a_drive_is_away() {
 fn a_new_drive_and_one_that_grows_take_their_share_and_one_that_is_removed_hands_its_seats_over() {
     let (mut cluster, guest, block, old) = monday_on(3, &[1]);
     let (all, node) = (cluster.state().slot_count(old), cluster.host_with(old));
-    let removal = Command::RemoveDrive { drive: old };
+    let removal = Command::RemoveDrive { drive: old, force: false };
     assert!(matches!(cluster.state().dry_run_command(&removal), Err(Refusal::LastDrive { .. })));
 
     let new = cluster.add_drive(node);

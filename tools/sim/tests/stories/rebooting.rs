@@ -184,7 +184,7 @@ fn drives_that_were_removed_take_no_share_of_the_cap_on_recovery() {
     }
     cluster.wait_until(|cluster| cluster.state().drives_of(cluster.id(node)).count() == 4);
     for drive in [2, 3, 4].map(|number| cluster.id(node).drive(number)) {
-        cluster.command(Command::RemoveDrive { drive });
+        cluster.command(Command::RemoveDrive { drive, force: false });
         cluster.wait_until(|cluster| cluster.state().is_given_up(drive));
     }
     cluster.command(Command::CapRecovery(Some(1 << 20)));

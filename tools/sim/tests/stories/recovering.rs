@@ -7,7 +7,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::damage::{corrupt, corrupt_everywhere, lost_blocks, try_read};
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, monday, orphan_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 const ONE_RESTORED: Recovered = Recovered { restored: 1, zeroed: 0, left: 0 };
 
@@ -176,6 +176,46 @@ fn a_recovery_waits_for_an_absent_good_copy_and_then_changes_nothing() {
 
     cluster.wait_until(|cluster| cluster.disk(block).history.pending_recovery().is_none());
     assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+/// The block's absent replica has the only good copy, and a read waits for that until its grace is over.
+#[test]
+fn a_recovery_gives_up_no_copy_on_a_node_that_runs_out_of_grace_after_the_command() {
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares().grace(minutes(1)));
+    take_snapshot(&mut cluster, block, "daily");
+    let [away, rotten, behind] = cluster.replicas(block);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    corrupt(&mut cluster, &[rotten], block, |cluster| cluster.stop(away, Ending::Goodbye));
+    cluster.start(behind);
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).history.pending_recovery().is_some());
+
+    cluster.run_for(minutes(2));
+
+    assert_eq!(cluster.disk(block).history.pending_recovery(), None);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.start(away);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_recovery_that_waits_gives_up_no_block_that_is_lost_after_the_command() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let search = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.has_intercepted(search));
+    let [wiped, rotten @ ..] = cluster.replicas(block);
+    corrupt(&mut cluster, &rotten, block, |cluster| cluster.wipe(wiped));
+    cluster.start(wiped);
+    cluster.wait_until(|cluster| !lost_blocks(cluster).is_empty());
+
+    cluster.lose(search);
+
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.disk(block).history.pending_recovery(), None);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
 }
 
 #[test]
