@@ -15,6 +15,7 @@ mod drive;
 mod faults;
 mod gateway;
 mod layers;
+pub mod mirror;
 pub mod one_writer;
 mod resync;
 pub mod revert_checks;
