@@ -102,3 +102,8 @@ fn the_release_opens_old_data_after_an_old_listing() {
 fn the_release_dates_a_last_point_by_its_arrival() {
     release_has_bug(&[Write, Demote, Promote], Breach::TimeTooLate, "A Demote, A Promote, A Write");
 }
+
+#[test]
+fn the_release_overwrites_a_renamed_disk_s_standby_with_another_group_s_disk() {
+    release_has_bug(&[Rename, Make], Breach::StandbyLosesItsPoint, "A Rename, A Make");
+}

@@ -17,6 +17,8 @@ pub enum Breach {
     PromotionLacksWrite,
     /// No disk or snapshot has a write any more, and nobody has removed a disk.
     LastCopyDestroyed,
+    /// A runner has left a standby without a whole point, while its source has disks.
+    StandbyLosesItsPoint,
     /// A group is open at both sites, without force.
     OpenAtBothSites,
     /// A group is open at both sites, and one that was not the last to be forced shows no split although the runners have done all that they can.
@@ -101,7 +103,7 @@ impl World {
             breaches.push(Breach::DataChangesProject);
         }
         for group in self.groups() {
-            self.check_group(site, group, order, before[group][site].side, &mut breaches);
+            self.check_group(site, group, order, before[group][site], &mut breaches);
         }
         // The released protocol's own bugs are not the upgrade's. What they leave behind counts as forced.
         if self.awaits_conversion() && !breaches.is_empty() {
@@ -141,12 +143,17 @@ impl World {
         site: Site,
         group: Group,
         order: Option<Order>,
-        was: Side,
+        before: Standing,
         breaches: &mut Vec<Breach>,
     ) {
         let is_unconverted = self.protocol == Protocol::Upgrade && self.is_released(site, group);
         let (standings, ledger) = (self.standings(group), &mut self.ledger);
         let (own, other) = (standings[site], standings[1 - site]);
+        if order == Some(Order::Run) && before.is_whole && !own.is_whole && leads(other) && other.members > 0
+        {
+            breaches.push(Breach::StandbyLosesItsPoint);
+        }
+        let was = before.side;
         let is_force = own.side != was && matches!(order, Some(Order::ForcePromote | Order::ForceRejoin));
         if is_force || (was == Side::Absent && leads(own) && leads(other)) {
             ledger.forced[group] = Some(self.ids);

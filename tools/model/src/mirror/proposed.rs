@@ -98,6 +98,7 @@ impl World {
             side: record.side,
             members: members.clone().count(),
             data: members.fold(0, |all, it| all | it.data),
+            is_whole: point.is_some() && self.is_whole(site, group),
             point: point.map(|it| it.id),
             as_of: point.filter(|_| self.is_whole(site, group)).and_then(|it| it.time),
         }

@@ -96,7 +96,7 @@ pub(super) fn standing(world: &World, site: Site, group: Group) -> Standing {
     let whole = survey.mark().filter(|it| it.side == Side::Standby && it.disks == members.len());
     let as_of = whole.and_then(|it| survey.snapshot_at(members[0], it.point?)).map(|it| it.time);
     let data = members.iter().fold(0, |all, it| all | it.data);
-    Standing { side, members: members.len(), data, point: None, as_of }
+    Standing { side, members: members.len(), data, is_whole: as_of.is_some(), point: None, as_of }
 }
 
 /// Returns whether anything has changed.

@@ -169,6 +169,8 @@ pub(super) struct Standing {
     pub(super) members: usize,
     /// What the members have.
     pub(super) data: Writes,
+    /// It is a standby that has every disk of its point.
+    pub(super) is_whole: bool,
     /// A standby's point, if it has an id, and the time that its status gives.
     pub(super) point: Option<Id>,
     pub(super) as_of: Option<u8>,
