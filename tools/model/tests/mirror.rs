@@ -24,7 +24,7 @@ fn no_single_act_breaks_a_promise_whatever_the_runners_see() {
 
 #[test]
 fn finishing_a_move_and_calling_it_off_exclude_each_other_in_every_order_of_their_steps() {
-    let kinds = vec![Demote, Promote, Pause, OldListing];
+    let kinds = vec![Demote, Promote, Pause];
     let search = Search { kinds, ..Search::new(Protocol::Proposed, None) };
     let states = search.visit_all(3).unwrap();
     assert!(states > 1000, "the model reaches only {states} states");

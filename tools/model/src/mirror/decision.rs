@@ -113,7 +113,8 @@ pub enum Step {
 /// One event of the log, which changes the record and its disks together.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
-    /// Makes these disks the members, and takes a point. With `last`, it closes them first.
+    /// Makes these disks the members, and takes a point. With `last`, it closes them first. The log refuses this if one has
+    /// changed its labels since it was listed.
     Take {
         disks: Vec<Id>,
         last: Option<Id>,

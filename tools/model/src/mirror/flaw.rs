@@ -41,8 +41,8 @@ pub enum Flaw {
     IgnoresDescent,
     /// A disk stays a member after a change of its project, until the next point.
     MemberOutlivesProject,
-    /// A runner enrols the disks that it has listed, whichever project they have by now.
-    EnrolsAnyProject,
+    /// A runner enrols the disks that it has listed, whichever labels they have by now.
+    EnrolsRelabelledDisk,
     /// A point has the time of its snapshots, and not that at which its disks were listed.
     DatesBySnapshot,
     /// The standby dates a point by its arrival.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use super::Flaw;
 use super::decision::{Change, Facts, Id, Order, Part, Permits, Point, Record, Side, Step, next};
-use super::world::{Disk, GROUPS, Group, Site, Standing, View, World, project_of};
+use super::world::{Disk, GROUPS, Group, Site, Standing, View, World};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Role {
@@ -202,7 +202,8 @@ impl World {
                     permits = Permits::Untouched;
                 }
                 let mut record = Record::clone(&self.proposed.records[site][group]);
-                if record.version == replaces || self.has(Flaw::IgnoresVersion) {
+                let is_current = record.version == replaces || self.has(Flaw::IgnoresVersion);
+                if is_current && self.has_listed_disks(site, group, &change) {
                     (record.version, record.heard) = (record.version + 1, heard);
                     self.change(site, group, &mut record, change);
                     self.proposed.records[site][group] = Rc::new(record);
@@ -244,7 +245,7 @@ impl World {
                 }
             }
             Change::CloseStrays(strays) => {
-                for disk in self.usable(site, group, &strays) {
+                for disk in self.places(site, &strays) {
                     self.end_membership(site, disk);
                     self.disks[site][disk].role = Role::OldCopy;
                 }
@@ -280,24 +281,27 @@ impl World {
         }
     }
 
-    /// The places of those disks that are still open, and of the group's project.
-    fn usable(&self, site: Site, group: Group, ids: &[Id]) -> Vec<usize> {
-        let is_usable = |disk: &Disk| {
-            let is_of_project =
-                project_of(disk.label) == project_of(group) || self.has(Flaw::EnrolsAnyProject);
-            ids.contains(&disk.id) && self.is_open(site, disk) && is_of_project
+    fn places(&self, site: Site, ids: &[Id]) -> Vec<usize> {
+        (0..self.disks[site].len()).filter(|&it| ids.contains(&self.disks[site][it].id)).collect()
+    }
+
+    /// Whether the disks that the change names are still there and open, with the labels that they were listed with.
+    fn has_listed_disks(&self, site: Site, group: Group, change: &Change) -> bool {
+        let (Change::Take { disks, .. } | Change::CloseStrays(disks)) = change else { return true };
+        let is_as_listed = |disk: &Disk| {
+            self.is_open(site, disk) && (disk.label == group || self.has(Flaw::EnrolsRelabelledDisk))
         };
-        (0..self.disks[site].len()).filter(|&it| is_usable(&self.disks[site][it])).collect()
+        disks.iter().all(|&id| self.disks[site].iter().any(|it| it.id == id && is_as_listed(it)))
     }
 
     fn enrol(&mut self, site: Site, group: Group, ids: &[Id]) {
-        let usable = self.usable(site, group, ids);
         for disk in 0..self.disks[site].len() {
             let is_member = member_of(&self.disks[site][disk], group).is_some();
-            if usable.contains(&disk) && !is_member {
+            let is_listed = ids.contains(&self.disks[site][disk].id);
+            if is_listed && !is_member {
                 self.end_membership(site, disk);
                 self.disks[site][disk].role = Role::Member { group, id: self.new_id(site) };
-            } else if is_member && !ids.contains(&self.disks[site][disk].id) {
+            } else if is_member && !is_listed {
                 self.disks[site][disk].role = Role::Free;
             }
         }
