@@ -94,7 +94,9 @@ From every visited state, and from the end of every run, the model follows the g
 | `--acts 1` | 3,860 states | none |
 | `--acts 2` | 3,625,823 states, in three minutes | none |
 | `--acts 3 --only demote,promote,pause,old-listing` | 407,853 states | none |
+| `--runs 4000000`, in two parts | those runs, in 11 minutes of one core | none |
 | `--protocol upgrade --acts 1` | 3,728 states | none |
+| `--protocol upgrade --runs 500000` | those runs | none |
 
 The tests take 12 s of one core. The drawn runs found all the wrong guesses above, which need more acts than a full search reaches. So a rarer one may remain.
 
