@@ -353,11 +353,11 @@ impl TokenSource {
         &self,
         name: &str,
         address: SocketAddr,
-        check_cluster: &dyn Fn(ClusterId) -> Outcome,
+        check_cluster: &dyn Fn(ClusterId, Option<&str>) -> Outcome,
     ) -> Outcome<Admission> {
         let token = self.token(Role::Node)?;
         check_reachable(address, &[token.invitation.issuer])?;
-        check_cluster(token.authority.cluster())?;
+        check_cluster(token.authority.cluster(), token.invitation.name.as_deref())?;
         enrolment::enrol(&token, name, None).map_err(not_enrolled)
     }
 

@@ -121,6 +121,12 @@ fn a_drive_is_refused_untouched_without_its_key_and_opens_with_a_new_credential(
 
     fs::remove_file(&file).unwrap();
     rig.run(&format!("credential issue node n2 {} --authority {}", file.display(), authority.display()));
+    let empty = rig.dir().join("empty");
+    fs::create_dir(&empty).unwrap();
+    let elsewhere = format!("inspect {} --device {} --key-file", empty.display(), store.display());
+    let refused = rig.attempt(&format!("{elsewhere} {}", authority.display()));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("credential issue node NAME FILE"));
+    rig.run(&format!("{elsewhere} {}", file.display()));
     rig.start(&["n2"]).unwrap();
     rig.settle();
     assert!(!rig.run("epochs --node n1").contains("data missing"));

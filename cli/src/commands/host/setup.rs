@@ -209,7 +209,9 @@ impl Join {
                 let address = node.address;
                 host.join(context, Some(*node), pool, |name, check_cluster| {
                     match issued.load(name, address)? {
-                        Some(admission) => check_cluster(admission.credential.cluster()).map(|()| admission),
+                        Some(admission) => {
+                            check_cluster(admission.credential.cluster(), None).map(|()| admission)
+                        }
                         None => token.enrol_node(name, address, check_cluster),
                     }
                 })
@@ -306,13 +308,13 @@ impl NameAndFolder {
 
 impl Host {
     /// `enrol` gets a credential for a name, and the addresses of some nodes. First it lets the function that it is given
-    /// refuse the cluster.
+    /// refuse the cluster, and the name that a token is for.
     fn join(
         &self,
         context: &Context,
         node: Option<NodeArgs>,
         pool: Option<String>,
-        enrol: impl FnOnce(&str, &dyn Fn(ClusterId) -> Outcome) -> Outcome<Admission>,
+        enrol: impl FnOnce(&str, &dyn Fn(ClusterId, Option<&str>) -> Outcome) -> Outcome<Admission>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         if self.home.is_done(role, node.as_ref().map(|it| it.address))? {
@@ -322,8 +324,9 @@ impl Host {
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) =
             node.map(|node| node.check(&self.home, Some(NodeId::of(name)))).transpose()?.unzip();
-        let Admission { credential, contacts, zones, pools } =
-            enrol(name, &|cluster| storage.iter().try_for_each(|it| it.check_cluster(cluster)))?;
+        let Admission { credential, contacts, zones, pools } = enrol(name, &|cluster, invited| {
+            storage.iter().try_for_each(|it| it.check_owners(cluster, invited))
+        })?;
         self.check_socket()?;
         self.home.save(&credential)?;
         // The token admits this name only once, so the next attempt must use what it has given.

@@ -37,6 +37,8 @@ pub(super) struct Storage {
     offers: Vec<Offer>,
     /// By their places in `offers`, those that have a store of the joining node, with its cluster and its number.
     kept: BTreeMap<usize, (ClusterId, u16)>,
+    /// A store of a node with another name. It is refused once the token is read, since that may give the name.
+    stranger: Option<(PathBuf, NodeId)>,
 }
 
 impl StorageArgs {
@@ -55,20 +57,23 @@ impl StorageArgs {
                 format!("{} is named twice", path.display()),
             ));
         }
-        let (mut offers, mut kept) = (Vec::new(), BTreeMap::new());
+        let (mut offers, mut kept, mut stranger) = (Vec::new(), BTreeMap::new(), None);
         for (place, path) in self.devices.iter().enumerate() {
             let path = absolute(path)?;
             let owner = joining.filter(|_| !self.erase).and_then(|_| Offer::owner_of(&path));
             // A second store with one number is a copy.
             let is_first = |number| kept.values().all(|&(_, other)| other != number);
-            let offer =
-                match owner.filter(|it| Some(it.drive.host()) == joining && is_first(it.drive.number())) {
-                    Some(owner) => {
-                        kept.insert(place, (ClusterId(owner.cluster), owner.drive.number()));
-                        Offer::with_its_store(&path, self.capacity)
-                    }
-                    None => Offer::check(&path, self.capacity, self.erase),
-                };
+            let offer = match owner {
+                Some(owner) if Some(owner.drive.host()) != joining => {
+                    stranger.get_or_insert((path.clone(), owner.drive.host()));
+                    Offer::with_its_store(&path, self.capacity)
+                }
+                Some(owner) if is_first(owner.drive.number()) => {
+                    kept.insert(place, (ClusterId(owner.cluster), owner.drive.number()));
+                    Offer::with_its_store(&path, self.capacity)
+                }
+                _ => Offer::check(&path, self.capacity, self.erase),
+            };
             offers.push(offer.map_err(drive_problem)?);
         }
         for (index, offer) in offers.iter().enumerate() {
@@ -77,7 +82,7 @@ impl StorageArgs {
                 .try_for_each(|other| offer.check_beside(other.path()))
                 .map_err(drive_problem)?;
         }
-        Ok(Storage { capacity_bytes: self.capacity, offers, kept })
+        Ok(Storage { capacity_bytes: self.capacity, offers, kept, stranger })
     }
 }
 
@@ -92,8 +97,24 @@ impl Storage {
         drives.collect()
     }
 
-    /// Refuses the stores of a node that had this one's name in another cluster.
-    pub(super) fn check_cluster(&self, cluster: ClusterId) -> Outcome {
+    /// Refuses the stores of other nodes, and of a node that had this one's name in another cluster. `invited` is the
+    /// name in the token, if that has one.
+    pub(super) fn check_owners(&self, cluster: ClusterId, invited: Option<&str>) -> Outcome {
+        if let Some((path, owner)) = &self.stranger {
+            let refusal = Problem::new(
+                Kind::Unsafe,
+                "device_not_blank",
+                format!("refusing to overwrite {}", path.display()),
+            );
+            return Err(match invited.filter(|name| NodeId::of(name) == *owner) {
+                Some(name) => refusal
+                    .because(format!("it is a drive of {name}, and this host has another name"))
+                    .next(format!("add --name {name}")),
+                None => refusal.because("it is a drive of a Paddock node with another name").next(
+                    "if this host was that node, give that name with --name; if nobody needs the data, add --erase for a device, or delete the file",
+                ),
+            });
+        }
         let Some((&place, _)) = self.kept.iter().find(|(_, (of, _))| *of != cluster) else { return Ok(()) };
         let path = self.offers[place].path().to_owned();
         Err(drive_problem(if path.is_file() {

@@ -32,25 +32,34 @@ impl KeyFiles {
         Ok(Self(beside.chain(usual).collect()))
     }
 
-    /// `None` if the store needs no key. `node` is the name of its node.
-    pub(super) fn key_for(&self, store: &Path, label: &Label, node: &str) -> Outcome<Option<NodeKey>> {
+    /// `None` if the store needs no key. `node` is the name of its node, if an event log has given that.
+    pub(super) fn key_for(
+        &self,
+        store: &Path,
+        label: &Label,
+        node: Option<&str>,
+    ) -> Outcome<Option<NodeKey>> {
         if !label.is_encrypted() {
             return Ok(None);
         }
         let mut keys = self.0.iter().flat_map(|file| keys_in(file, node));
         keys.find(|&key| label.unlock(Some(key)).is_ok()).map(Some).ok_or_else(|| {
-            Problem::new(Kind::Failed, "bad_store", format!("cannot read {}", store.display()))
-                .because(format!("it is encrypted, and the key of {node} was not found"))
-                .next(
+            let problem = Problem::new(Kind::Failed, "bad_store", format!("cannot read {}", store.display()));
+            match node {
+                Some(node) => problem.because(format!("it is encrypted, and the key of {node} was not found")).next(
                     "with --key-file, name the cluster's authority.pem, or that node's node.pem or key-*.pem",
-                )
+                ),
+                None => problem
+                    .because("it is encrypted, and its key follows from its node's name, which only an event log would give")
+                    .next("run `paddock credential issue node NAME FILE` beside authority.pem, and add --key-file FILE"),
+            }
         })
     }
 }
 
-fn keys_in(file: &Path, node: &str) -> Vec<NodeKey> {
+fn keys_in(file: &Path, node: Option<&str>) -> Vec<NodeKey> {
     let mut keys = Vec::from_iter(node_key::load(file));
-    keys.extend(Authority::load(file).map(|authority| authority.node_key(node)));
+    keys.extend(Authority::load(file).ok().zip(node).map(|(authority, node)| authority.node_key(node)));
     if let Ok(credential) = Credential::load(file) {
         let folders = file.parent().into_iter().chain([SERVICE_STATE.as_ref()]);
         keys.extend(folders.filter_map(|folder| node_key_of(&credential, folder)));

@@ -180,8 +180,9 @@ impl StoppedNode {
         fs::read_dir(folder).map_err(|error| failed("bad_log")(format!("{}: {error}", folder.display())))?;
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
         let drive = label.identity.drive;
-        let name = view.as_ref().map_or_else(|| drive.host().to_string(), |view| view.name_of(drive.host()));
-        let store = Inspection::open(file, keys.key_for(&path, &label, &name)?).map_err(refused)?;
+        let name = view.as_ref().map(|view| view.name_of(drive.host()));
+        let store = Inspection::open(file, keys.key_for(&path, &label, name.as_deref())?).map_err(refused)?;
+        let name = name.unwrap_or_else(|| drive.host().to_string());
         let logged = view.as_ref().and_then(|view| view.drive(drive)).map(|it| it.watermark);
         let own = store.watermark();
         if is_found && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {

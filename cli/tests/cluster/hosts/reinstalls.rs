@@ -26,6 +26,7 @@ fn a_host_that_is_installed_anew_joins_with_the_drives_that_it_had() {
     let token = site.run("token create --name n3");
     let as_another = format!("join node {} --device a", node_arguments("n4", free_address()));
     assert!(site.refusal(&site.run("token create"), &as_another).contains("refusing to overwrite"));
+    assert!(site.refusal(&token, &as_another).contains("add --name n3"));
     let stranger = Site::with_nodes(1).run("token create");
     assert!(site.refusal(&stranger, &format!("{join} --device a")).contains("refusing to overwrite"));
     site.run_with(&token, &format!("{join} --device c b a"));
