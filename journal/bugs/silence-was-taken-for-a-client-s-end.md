@@ -31,3 +31,12 @@ A migration from a host needs `gateway readmit` if an unseen client's token was 
 
 Each failed before the fix: `a_replaced_guest_that_is_unseen_holds_up_a_migration_however_it_has_lost_its_connection`, `a_host_that_resets_its_controller_may_still_run_its_guest_until_it_shuts_one_down` and `a_paused_hypervisor_that_shuts_its_socket_keeps_its_token_to_itself`.
 The seeds' check that no end is logged for a running client had left unseen tokens out. With them, it failed 9 of 591 seeds of the old code.
+
+## A host that has crashed
+
+A mapped device says no goodbye when its host loses power, so the drivers would have needed `gateway readmit` after each evacuation. From format 5 its attachment records the machine's boot, and a loser of another boot than the writer's holds up no migration that names its source.
+Test: `a_replaced_guest_on_a_mapped_device_holds_up_a_migration_only_until_its_machine_reboots`.
+
+## Found meanwhile
+
+An independent test of 0.4.0 found two more results of taking an NVMe reset for a close, both under Linux 6.12. A migration's source was refused its own token after a reset, and an eviction beside a stopped gateway recorded no replaced VM. The fix above cures both.

@@ -39,3 +39,9 @@ The first needs silence, and the second an answer. Silence for both is the trial
 
 `a_guest_that_is_saved_while_its_gateway_restarts_is_restored` and `a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_request` were expected failures. `a_guest_that_is_saved_after_its_gateway_has_restarted_during_its_pause_is_restored` is new, and so is `a_guest_that_is_saved_while_its_gateway_restarts_is_restored_although_a_migration_was_left_prepared`.
 `a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy` failed with the trial, and still passes.
+
+## The stall is chosen
+
+A review of the known issues noted that the proof above only rules out avoiding both the loss and the stall. A lost memory is worse, so the exception for a migrating disk is gone, and nothing is answered while the log is on and the guest is in doubt.
+`a_paused_guest_is_migrated_although_its_gateway_returns_during_the_copy` was an expected failure, and passes. No test saves a VM beside a destination, since the gateway no longer asks about one.
+The cost is the trial's stall, which [the test that forbade it](../changed-tests/unseen-writers-and-take-overs.md) now shows as a known issue.

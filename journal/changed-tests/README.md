@@ -146,3 +146,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Outranked writes](outranked-writes.md)
 - [A review of the tests that changed from 72b8e10f to a5422b00](review-after-72b8e10f.md)
 - [Tests that changed with learned addresses](learned-addresses.md)
+- [Tests that changed with unseen writers, whole take-overs and paused migrations](unseen-writers-and-take-overs.md)

@@ -33,6 +33,12 @@ fn connect(issued: &IssuedAttachment) -> Controller {
     Controller::connect(&issued.portal, &issued.nqn).unwrap()
 }
 
+/// A token's further controller needs an operator's word.
+fn connect_beside(rig: &Rig, issued: &IssuedAttachment) -> Controller {
+    rig.run("disk admit vm");
+    connect(issued)
+}
+
 #[track_caller]
 fn fetch(queue: &mut Queue, command: &Command<'_>) -> Vec<u8> {
     queue.call(command).unwrap();
@@ -175,9 +181,9 @@ fn a_token_keeps_its_identity_across_a_restart_and_gives_errors_once_it_is_remov
 
 #[test]
 fn a_write_of_a_controller_that_was_given_up_never_lands_on_newer_data() {
-    let (_rig, issued) = attached();
+    let (rig, issued) = attached();
     let late = Command::write(0, &[1; 4096]);
-    let [mut unseen, mut reset, mut new] = [(); 3].map(|()| connect(&issued));
+    let [mut unseen, mut reset, mut new] = [(); 3].map(|()| connect_beside(&rig, &issued));
     unseen.io.send(&[&late.header(), &late.data[..100]].concat()).unwrap();
     for is_on in [false, true] {
         reset.admin.call(&Command::enable(is_on)).unwrap();
@@ -188,6 +194,7 @@ fn a_write_of_a_controller_that_was_given_up_never_lands_on_newer_data() {
     assert!(unseen.io.is_hung_up_on());
     assert!(matches!(reset.io.call(&Command::write(4096, &[1; 4096])), Err(Error::Socket(_))));
     // Nor may a write come with its Connect, since both could have been on their way for long.
+    rig.run("disk admit vm");
     let (_admin, id) = Queue::admin(&issued.portal, &issued.nqn).unwrap();
     let mut hasty = Queue::dial(&issued.portal).unwrap();
     hasty.submit(&Command::connect(&issued.nqn, Some(id))).unwrap();
@@ -264,7 +271,7 @@ fn a_bad_command_gets_its_status_and_changes_nothing() {
     for (header, status) in
         [(*b"GET / HT", 1), ([6, 0, 24, 0, 24, 0, 0, 0], 2), ([4, 0, 72, 72, 0, 0, 0, 1], 5)]
     {
-        let mut broken = connect(&issued);
+        let mut broken = connect_beside(&rig, &issued);
         broken.io.send(&header).unwrap();
         assert!(matches!(broken.io.complete(), Err(Error::Terminated(it)) if it == status), "{header:?}");
     }

@@ -269,13 +269,12 @@ fn a_token_or_name_that_is_connected_is_refused_to_a_client_at_another_address()
             stream.write_all(&raw::export_name(&export)).unwrap();
             stream.read_exact(&mut [0; 28]).is_ok()
         };
-        let (mut first, mut second) = (open().unwrap(), open().unwrap());
+        let mut first = open().unwrap();
 
         assert!(!opens_from("127.0.0.2:0"), "another machine was let in");
 
         first.write(0, &[1]).unwrap();
-        second.write(4096, &[2]).unwrap();
-        drop((first, second));
+        drop(first);
         assert!(opens_from("127.0.0.2:0"), "a client may change its address");
     }
 }
@@ -326,6 +325,35 @@ fn a_second_client_over_tcp_with_a_guest_s_token_is_refused() {
     let uri = format!("nbd://{}/{}", listen(&rig), rig.issue("vm --host g1").export);
     let mut first = paddock_load::Client::open(&uri.parse().unwrap(), crate::rig::WAIT_TIMEOUT).unwrap();
     first.write(0, &[1]).unwrap();
+
+    let second = run_qemu(&uri, "");
+
+    let said = second.expect_err("the second client was let in");
+    assert!(said.contains("may have only one"), "{said}");
+    first.write(0, &[2]).unwrap();
+}
+
+/// The gateway gets the same bytes from fio's jobs.
+#[test]
+fn a_second_client_at_a_guest_s_address_is_refused_its_name_over_tcp() {
+    let rig = cluster();
+    let uri = format!("nbd://{}/vm/guest", listen(&rig));
+    let mut first = paddock_load::Client::open(&uri.parse().unwrap(), crate::rig::WAIT_TIMEOUT).unwrap();
+    first.write(0, &[1]).unwrap();
+
+    let second = run_qemu(&uri, "");
+
+    expect_failure("was let in", || assert!(second.is_err(), "the second client was let in"));
+}
+
+/// The gateway gets the same bytes from a client that reconnects.
+#[test]
+fn a_second_client_at_a_guest_s_address_is_refused_while_that_guest_has_no_connection() {
+    let rig = cluster();
+    let uri = format!("nbd://{}/{}", listen(&rig), rig.issue("vm --host g1").export);
+    let mut first = paddock_load::Client::open(&uri.parse().unwrap(), crate::rig::WAIT_TIMEOUT).unwrap();
+    first.write(0, &[1]).unwrap();
+    restart(&rig, "g1");
 
     let second = run_qemu(&uri, "");
 

@@ -285,6 +285,28 @@ fn a_repeated_command_that_finds_nothing_to_remove_waits_for_the_nodes_that_coul
     });
 }
 
+#[test]
+fn a_token_leaves_the_list_only_once_no_quorum_can_serve_its_client() {
+    let rig = Rig::with(&Options { nodes: 5, lease: Duration::from_secs(4), ..rig::options() });
+    rig.run("disk create vm 4M");
+    let issued = rig.issue("vm --host g1");
+    let _client = open(&issued).unwrap();
+    rig.settle();
+    let followers = rig.status().voters.into_iter().filter(|it| it.state != VoterState::Leading);
+    rig.pause(&Vec::from_iter(followers.map(|it| it.node).take(2))).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| rig.withdraw(&issued));
+        let admin = rig.admin();
+
+        until("the token is gone", || admin.attachments(None, None).unwrap().is_empty());
+
+        assert!(
+            admin.nodes().unwrap().iter().any(|node| node.state != NodeState::Up),
+            "it may still be served"
+        );
+    });
+}
+
 /// A gateway that is fenced can log no floor, and leaves the disk unclean.
 #[test]
 fn a_token_s_removal_lets_its_gateway_finish_a_close_beside_two_silent_replicas() {

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use paddock_gateway_types::OpenError;
 use paddock_membership::{
-    Doubt, Excerpt, ExportStatus, Intent, Key, KeyState, LatestClient, ONE_WRITER, Role, Uptime,
+    Doubt, Excerpt, ExportStatus, Intent, Key, KeyState, LatestClient, ONE_WRITER, Origin, Role, Uptime,
 };
 use paddock_types::NodeId;
 
@@ -21,6 +21,9 @@ pub struct Arrival {
     pub started: Option<Uptime>,
     /// Where it comes from, if it comes over a network.
     pub address: Option<IpAddr>,
+    /// Set if it is the kernel of this machine: see [`Origin::Kernel`].
+    #[serde(default)]
+    pub kernel_boot: Option<u16>,
 }
 
 pub(crate) enum Objection {
@@ -30,6 +33,13 @@ pub(crate) enum Objection {
 }
 
 impl Arrival {
+    pub(crate) fn origin(self) -> Origin {
+        self.address
+            .map(Origin::Address)
+            .or(self.kernel_boot.map(Origin::Kernel))
+            .unwrap_or(Origin::UnixSocket)
+    }
+
     pub(crate) fn objection(self, view: &Excerpt, status: ExportStatus, key: Key) -> Option<Objection> {
         let name = || status.name.to_owned();
         let error = match status.doubt_about(key, self.started) {

@@ -93,6 +93,11 @@ impl Admissions {
                     answers.opened.push((id, Ok(admission)));
                     let client = self.client(cx, key);
                     (client.absence, client.has_said_goodbye) = (None, false);
+                    if self.connections[index].is_vouched_for {
+                        for older in self.connections.iter_mut().filter(|it| it.is_open() && it.key == key) {
+                            older.is_given_up = true;
+                        }
+                    }
                     self.connections[index].admitted_base = admission.base;
                     self.connections[index].state = ConnectionState::Open(since);
                 }
@@ -155,9 +160,8 @@ impl Admissions {
             }
             None => {}
         }
-        if self.is_used_from_elsewhere(status, connection) {
-            return opening
-                .refuse_after_timeout(cx, OpenError::UsedFromElsewhere { name: self.name.clone() });
+        if let Some(error) = self.unseen_rival(status, connection) {
+            return opening.refuse_after_timeout(cx, error);
         }
         match connection.arrival.objection(&cx.view, status, connection.key) {
             Some(Objection::Wait) => return Decision::Wait(None),
@@ -204,22 +208,13 @@ impl Admissions {
         status.admission(key).err().filter(|it| !matches!(it, Obstacle::InUse(rival) if is_leaving(rival)))
     }
 
-    /// Whether a writer's token or name has an open connection from another address. A client that has changed its
-    /// address gets in once its old connection is found dead.
-    fn is_used_from_elsewhere(&self, status: ExportStatus, new: &Connection) -> bool {
-        let is_rival =
-            |it: &Connection| it.is_open() && it.key == new.key && it.arrival.address != new.arrival.address;
-        status.record(new.key).is_some_and(|it| it.role != Role::Reader)
-            && self.connections.iter().any(is_rival)
-    }
-
     /// The connections that wait only for the state to know of them. Of several keys that want a free disk, the first
     /// to come gets it.
     pub(super) fn entrants(&self, cx: &Context) -> Vec<&Connection> {
         let Some(status) = self.status(cx) else { return Vec::new() };
         let opening = self.connections.iter().filter(|it| it.is_opening());
         let mut entrants = Vec::from_iter(opening.filter(|it| self.obstacle(cx, status, it.key).is_none()));
-        entrants.retain(|it| !self.is_used_from_elsewhere(status, it));
+        entrants.retain(|it| self.unseen_rival(status, it).is_none());
         entrants.retain(|it| it.arrival.objection(&cx.view, status, it.key).is_none());
         let needs_role = |key: Key| {
             status.snapshot.is_none() && status.record(key).is_none_or(|it| it.role != Role::Reader)

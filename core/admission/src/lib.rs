@@ -12,6 +12,7 @@ mod evidence;
 mod replacement;
 mod report;
 mod succession;
+mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,6 +63,12 @@ struct Connection {
     is_reported: bool,
     /// It is a standby on its writer's host, and has a write waiting.
     wants_disk: bool,
+    /// An operator has said that it is no second client with an unseen writer's key.
+    is_vouched_for: bool,
+    /// The predecessor of this process has admitted it.
+    is_inherited: bool,
+    /// It has ended, or an operator has vouched for a newer one.
+    is_given_up: bool,
     state: ConnectionState,
     arrived: Time,
     /// The snapshot since which it wants to know the changes, if it has asked for a dirty bitmap.
@@ -166,6 +173,9 @@ impl Admissions {
                 may_load,
                 serial: self.serial,
                 wants_disk: false,
+                is_vouched_for: false,
+                is_inherited: false,
+                is_given_up: false,
                 state: ConnectionState::Opening(Opening::new(cx.now)),
                 arrived: cx.now,
                 base,
@@ -316,6 +326,9 @@ impl Admissions {
             if !connection.is_in_force(cx, status) {
                 connection.state = ConnectionState::Fenced;
                 fenced.push(connection.id);
+            }
+            if connection.is_opening() && status.is_some_and(|it| it.is_vouched_for()) {
+                connection.is_vouched_for = true;
             }
             // The format may have risen, or the view may only now have the token.
             let key = status.map_or(connection.key, |it| it.key_on_record(connection.shown));

@@ -2,7 +2,8 @@
 
 use paddock_gateway_types::{Context, Fate};
 use paddock_membership::{
-    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, ONE_WRITER, OwnerEvent, Role, Step,
+    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, ONE_WRITER, ORIGINS, Origin, OwnerEvent,
+    Role, Step,
 };
 use paddock_types::Time;
 
@@ -99,7 +100,9 @@ impl Admissions {
     fn step_of(&self, cx: &Context, status: ExportStatus, connection: &Connection, step: Step) -> KeyStep {
         let &Connection { key, arrival, .. } = connection;
         let runs_guest = arrival.runs_guest && key.is_token() && cx.view.has(ONE_WRITER);
-        KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest }
+        let has_origin = key.is_unseen() && status.snapshot.is_none() && cx.view.has(ORIGINS);
+        let origin = if has_origin { arrival.origin() } else { Origin::Unknown };
+        KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest, origin }
     }
 
     /// The step of a key that has no connection any more, unless the state has that already.

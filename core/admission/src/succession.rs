@@ -52,7 +52,8 @@ impl Admissions {
     /// must be as new as the predecessor's last.
     pub fn keep_report(&mut self, id: ClientId, before: &Admitted) {
         for connection in self.connections.iter_mut().filter(|it| it.id == id) {
-            (connection.serial, connection.is_reported) = (before.serial, true);
+            (connection.serial, connection.is_reported, connection.is_inherited) =
+                (before.serial, true, true);
         }
     }
 

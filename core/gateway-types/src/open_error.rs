@@ -41,10 +41,15 @@ pub enum OpenError {
     )]
     TokenInUse { name: String, owner: String },
     #[error(
-        "a client at another address is connected to {name} with this token or name; give each VM its own, or try \
-         again once that client has gone"
+        "a client from elsewhere has lost its connection to {name} with this token or name, and may return; give each \
+         VM its own, or if that client has stopped or is this one, have an admin run `paddock disk admit {name}`"
     )]
     UsedFromElsewhere { name: String },
+    #[error(
+        "{name} has a connection with this token or name already, and a writer that the gateway cannot see may have only \
+         one; give each VM its own, or if that connection is dead, have an admin run `paddock disk admit {name}`"
+    )]
+    AlreadyConnected { name: String },
     #[error(
         "a client that the gateway cannot see has lost {name} on {host} with this token or name, and may still run; \
          give the destination a new name, or a token from `paddock attachment create --standby`"

@@ -229,11 +229,8 @@ fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
     assert!(cluster.disk("d1").is_open_to(destination.gateway), "repeating a command changes nothing");
 
-    // The first promotes the standby.
-    for _ in 0..2 {
-        assert!(set_access(&mut cluster, Access::Only(next.gateway)).is_err());
-        cluster.command(Command::TakeOver { disk }).unwrap();
-    }
+    assert!(set_access(&mut cluster, Access::Only(next.gateway)).is_err());
+    cluster.command(Command::TakeOver { disk }).unwrap();
     set_access(&mut cluster, Access::Only(next.gateway)).unwrap();
     cluster.open(next).unwrap();
     assert_eq!(cluster.order(claim), Err(Refusal::Stale));

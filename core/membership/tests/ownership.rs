@@ -256,7 +256,7 @@ fn no_host_attaches_a_name_that_read_a_removed_snapshot_at_another() {
     let reads = |cluster: &mut Cluster, by: GatewayProcess, key| {
         let ExportStatus { snapshot, version: replaces, .. } =
             cluster.state.export_status("d1@monday", by.gateway).unwrap();
-        let steps = vec![KeyStep { key, step: Step::Connect, bases: Vec::new(), runs_guest: false }];
+        let steps = vec![KeyStep::new(key, Step::Connect, Vec::new())];
         cluster
             .order(
                 OwnerEvent::Report(KeyReport {
@@ -390,15 +390,14 @@ fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_ab
 }
 
 #[test]
-fn a_take_over_promotes_a_standby_and_the_next_one_fences_that() {
+fn a_take_over_fences_a_standby_too() {
     let (mut cluster, disk, [_, destination, third]) = running_guest();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
     cluster.connect(destination, vm_on(destination)).unwrap();
-    cluster.command(Command::TakeOver { disk }).unwrap();
-    cluster.attach(destination).unwrap();
-    assert!(cluster.open(third).is_err());
 
     cluster.command(Command::TakeOver { disk }).unwrap();
+
+    assert!(cluster.attach(destination).is_err());
     assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
     cluster.open(third).unwrap();
 }

@@ -100,7 +100,7 @@ fn a_gateway_that_is_distrusted_and_evicted_loses_the_snapshots_that_it_had_open
     cluster.command(set_trust(true)).unwrap();
     let status = cluster.state.export_status("d1@monday", by.gateway).unwrap();
     let (disk, snapshot, replaces) = (status.disk.id, status.snapshot, status.version);
-    let steps = vec![KeyStep { key: vm_on(by), step: Step::Connect, bases: Vec::new(), runs_guest: false }];
+    let steps = vec![KeyStep::new(vm_on(by), Step::Connect, Vec::new())];
     let report = KeyReport { disk, snapshot, by, replaces, serial: 1, steps, is_unwritten: false };
     cluster.order(OwnerEvent::Report(report).into()).unwrap();
     cluster.command(set_trust(false)).unwrap();

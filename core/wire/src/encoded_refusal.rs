@@ -68,7 +68,7 @@ mod tests {
                 by: GatewayProcess { gateway: GatewayId::of("g1"), session: Session(1) },
                 replaces: Position(1),
                 serial: 1,
-                steps: vec![KeyStep { key: Key::Shared, step: Step::Connect, bases: Vec::new(), runs_guest }],
+                steps: vec![KeyStep { runs_guest, ..KeyStep::new(Key::Shared, Step::Connect, Vec::new()) }],
                 is_unwritten: false,
             };
             let proposals = vec![Proposal { id: ProposalId(1), event: OwnerEvent::Report(report).into() }];

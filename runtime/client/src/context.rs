@@ -167,11 +167,6 @@ impl ClientContext<'_> {
         self.core.has(ANSWERS_OUT_OF_ORDER)
     }
 
-    /// See [`Gateway::is_migrating`].
-    pub fn is_migrating(&self) -> bool {
-        self.core.is_migrating(self.usage.id)
-    }
-
     /// Says that the client no longer waits for the I/O with these tags. That still gets a result, but may not be done.
     pub fn give_up(&mut self, has_given_up: impl Fn(usize) -> bool) {
         let in_flight = &self.worker.in_flight;

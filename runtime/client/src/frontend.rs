@@ -46,6 +46,11 @@ pub trait PendingClient: Send {
         None
     }
 
+    /// Whether the client counts as this machine's kernel, and so ends with its boot.
+    fn is_kernel(&self) -> bool {
+        false
+    }
+
     /// The snapshot since which the client wants to know the changes, if it has asked for a dirty bitmap.
     fn base(&self) -> Option<&str> {
         None
@@ -108,6 +113,9 @@ pub trait Frontend: Send {
     /// Whether the connection's end has reached this host, even if the event that says so has not been seen.
     /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
+
+    /// Has the client's host say soon whether it still has the connection, since its close may have been lost.
+    fn test_connection(&self) {}
 
     /// Whether the protocol says that the requests of a connection end with it, so that nobody counts on them.
     fn gives_up_at_end(&self) -> bool {

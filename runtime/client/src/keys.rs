@@ -76,6 +76,10 @@ pub(crate) fn uptime() -> Uptime {
     Uptime { boot: BOOT.unwrap_or_default(), ticks: ticks.try_into().unwrap_or(u64::MAX) }
 }
 
+pub(crate) fn machine_boot() -> Option<u16> {
+    BOOT.map(|boot| Process { boot, pid: 0, started: 0 }.machine_boot())
+}
+
 fn process(pid: u32) -> io::Result<Option<Process>> {
     let Some(boot) = BOOT.filter(|_| pid != 0) else { return Ok(None) };
     let process = Process { boot, pid, started: start_time(pid)?.unwrap_or(0) };

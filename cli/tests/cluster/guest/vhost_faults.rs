@@ -535,29 +535,42 @@ fn a_paused_guest_is_migrated_although_its_gateway_has_restarted_and_answered_a_
     destination.reader.keeps_reading();
 }
 
-/// The gateway sees the same as of a guest that runs, and must serve that.
 #[test]
 fn a_paused_guest_is_migrated_although_its_gateway_returns_during_the_copy() {
+    migrate_while_the_gateway_returns(true);
+}
+
+#[test]
+fn a_guest_whose_migration_began_while_its_gateway_was_away_is_served_when_it_has_arrived() {
+    migrate_while_the_gateway_returns(false);
+}
+
+fn migrate_while_the_gateway_returns(is_paused: bool) {
     let rig = cluster();
     let mut source = waiting_for_its_gateway(&rig);
-    source.reader.tell("stop");
+    if is_paused {
+        source.reader.tell("stop");
+    }
     rig.run("disk migrate vm --to g2");
     let mut destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
     source.reader.begin_migration();
-    rig.start(&["g1"]).unwrap();
-    await_an_answer(&rig);
+    return_to_the_guest(&rig, &mut source);
 
-    // The destination ends, since the state that it is sent is older than the queue in the guest's memory.
-    // Only the destination is sure to show that, since the source may have sent everything by then.
     source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1 << 30 }));
-    expect_failure("did not answer query-status", || {
-        until("the guest is loaded", || destination.reader.tell("query-status")["status"] == "paused");
-    });
-    until("the migration has ended", || {
-        matches!(source.reader.tell("query-migrate")["status"].as_str(), Some("completed" | "failed"))
-    });
-    source.reader.tell("cont");
-    source.reader.keeps_reading();
+
+    until("the guest is loaded", || destination.reader.tell("query-status")["status"] == "paused");
+    destination.reader.tell("cont");
+    destination.reader.keeps_reading();
+}
+
+/// Starts the gateway. When this returns, a gateway that answers the guest's waiting request has done so.
+fn return_to_the_guest(rig: &Rig, vm: &mut Vm) {
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    vm.await_socket(true);
+    let beside = rig.issue("vm --host g1 --read-only");
+    crate::tokens::open(&beside).unwrap().read(0, 8 << 20).unwrap();
+    rig.run(&format!("attachment remove {}", beside.attachment.token.unwrap()));
 }
 
 #[test]
@@ -580,13 +593,7 @@ fn save_while_the_gateway_restarts(commands: &[&str]) {
     source.reader.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 64 << 10 }));
     source.reader.monitor.ask("migrate", &json!({ "uri": "exec:cat > saved" }));
     until("the save is under way", || source.reader.tell("query-migrate")["status"] == "active");
-    rig.start(&["g1"]).unwrap();
-    rig.await_service().unwrap();
-    source.await_socket(true);
-    // By its end, a gateway that answers during the save has done so.
-    let beside = rig.issue("vm --host g1 --read-only");
-    crate::tokens::open(&beside).unwrap().read(0, 8 << 20).unwrap();
-    rig.run(&format!("attachment remove {}", beside.attachment.token.unwrap()));
+    return_to_the_guest(&rig, &mut source);
 
     assert_is_restored(&rig, source);
 }
@@ -668,10 +675,12 @@ fn a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the
     rig.run("disk migrate vm --to g2");
     let _destination = Vm::start(&rig, "g2", &DISKS[..1], "-S -incoming unix:migration");
     source.reader.begin_migration();
+    let before = source.reader.reads();
 
-    rig.start(&["g1"]).unwrap();
+    return_to_the_guest(&rig, &mut source);
 
-    source.reader.keeps_reading();
+    let reads_on = source.reader.reads() > before;
+    expect_failure("still waits", || assert!(reads_on, "the guest still waits"));
 }
 
 fn waiting_for_its_gateway(rig: &Rig) -> Vm {

@@ -9,7 +9,7 @@ use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId};
 
 use super::Change;
-use crate::{HoldElapsed, KeyReport, KeyStep, ONE_WRITER, OwnerEvent, Revocation};
+use crate::{HoldElapsed, KeyReport, KeyStep, ONE_WRITER, ORIGINS, OwnerEvent, Revocation};
 
 /// A disk, or one of its snapshots.
 #[derive(Clone, Copy)]
@@ -92,6 +92,10 @@ impl Change<'_> {
             false => LatestClient::Other,
         };
         if export.snapshot.is_none() {
+            // The operator's word is for one connection, even if that goes on with its key's use.
+            if self.state.has(ORIGINS) && status.unseen_writer(key).is_some() {
+                self.change_ownership(export.disk, |ownership| ownership.is_vouched_for = false);
+            }
             self.complete_key(export, host, key);
             self.make_way(export.disk, host, key, role);
         }
@@ -106,7 +110,7 @@ impl Change<'_> {
                     if !it.state.is_attached() || it.state == KeyState::Idle {
                         (it.since, it.was_shared) = (now, false);
                     }
-                    it.latest_client = client;
+                    (it.latest_client, it.origin) = (client, step.origin);
                     (it.state, it.role) = (it.state.after(Step::Connect, key), role);
                     (it.session, it.serial, it.bases) = (Some(by.session), serial, step.bases.clone());
                 } else if it.session != Some(by.session) {

@@ -1,19 +1,23 @@
 //! Applies the commands that take a disk from its clients, or let a host back in. `owners/` has the rules.
 
 use paddock_catalogue::{Access, Attachment, Disk, KeyState, OwnerChange, Role, Step};
-use paddock_state_base::{Outcome, Refusal, SnapshotId};
+use paddock_state_base::{Feature, Format, Outcome, Refusal, SnapshotId};
 use paddock_types::{DiskId, GatewayId, Position};
 
 use super::Change;
 use crate::ONE_WRITER;
 
+/// A take-over during a migration ends the standby too. Before, it promoted that, so the guest could write on.
+const WHOLE_TAKE_OVER: Feature = Feature::since(Format::FIFTH);
+/// A disk says when a token was last taken from a client that could write.
+const TAKEN_TOKENS: Feature = Feature::since(Format::FIFTH);
+
 impl Change<'_> {
-    /// Takes the disk from everybody but a standby, which is promoted: the operator may be finishing the migration
-    /// of a guest whose source has died.
+    /// Takes the disk from everybody, since its guest may run on either side of a migration.
     pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         let (owner, access) = (disk.ownership.owner().cloned(), disk.access.detached());
-        if !disk.ownership.standby().is_some_and(Attachment::protects) {
+        if self.state.has(WHOLE_TAKE_OVER) || !disk.ownership.standby().is_some_and(Attachment::protects) {
             self.end_migration(id);
         }
         if let Some(owner) = owner.filter(|owner| !owner.key.is_copy()) {
@@ -183,6 +187,12 @@ impl Change<'_> {
         let ownership = self.disk_mut(id).ownership.clone();
         for loser in ownership.attachments().filter(|it| which(it)) {
             self.note_loser_in_format_3(id, loser);
+        }
+        let could_write =
+            |it: &Attachment| it.key.is_token() && it.role != Role::Reader && it.state != KeyState::Idle;
+        if self.state.has(TAKEN_TOKENS) && ownership.attachments().any(|it| which(it) && could_write(it)) {
+            let now = self.state.position;
+            self.change_ownership(id, |ownership| ownership.token_taken = now);
         }
         if let Some(owner) = ownership.owner().filter(|owner| which(owner)) {
             // A host that is thought to be gone may be only cut off, and still writing.

@@ -8,7 +8,7 @@
 //! - **A client from before a forced quorum** may have had another disk under this name, in the entries that were given
 //!   up. So each gateway logs when it first saw the new era, and an older process gets only what it has on record.
 
-use paddock_catalogue::{Key, LatestClient, Role};
+use paddock_catalogue::{Attachment, Key, KeyState, LatestClient, Role};
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,12 @@ impl ExportStatus<'_> {
             Some(id) => self.disk.history.snapshot(id).is_some_and(|it| it.is_vouched_for),
             None => self.disk.ownership.is_vouched_for,
         }
+    }
+
+    /// The record of this token or name, if an unseen client may still write with it.
+    pub fn unseen_writer(&self, key: Key) -> Option<&Attachment> {
+        let has_client = |it: &&Attachment| it.state.is_attached() && it.state != KeyState::Idle;
+        self.record(key).filter(|it| it.key.is_unseen() && it.role != Role::Reader).filter(has_client)
     }
 
     /// Whether a guest that has run in another process may get the export with this key.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::{ONE_WRITER, Uptime};
-use paddock_catalogue::{BitmapBase, Disk, Key, Program, Role, Step};
+use crate::{ONE_WRITER, ORIGINS, Uptime};
+use paddock_catalogue::{BitmapBase, Disk, Key, Origin, Program, Role, Step};
 use paddock_state_base::{Format, SnapshotId};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position, is_plain_name};
@@ -57,11 +57,13 @@ pub struct KeyStep {
     /// A token connects in the hands of a hypervisor.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub runs_guest: bool,
+    #[serde(default, with = "paddock_types::added")]
+    pub origin: Origin,
 }
 
 impl KeyStep {
     pub fn new(key: Key, step: Step, bases: Vec<BitmapBase>) -> Self {
-        Self { key, step, bases, runs_guest: false }
+        Self { key, step, bases, runs_guest: false, origin: Origin::Unknown }
     }
 }
 
@@ -90,8 +92,11 @@ impl OwnerEvent {
             Key::Process(_, Program::Jobs) => Format::THIRD,
             _ => Format::ANY,
         };
-        let of_step =
-            |it: &KeyStep| if it.step == Step::Write { ONE_WRITER.format() } else { of_key(it.key) };
+        let of_step = |it: &KeyStep| match it.step {
+            _ if it.origin != Origin::Unknown => ORIGINS.format(),
+            Step::Write => ONE_WRITER.format(),
+            _ => of_key(it.key),
+        };
         match *self {
             Self::Report(ref report) => report.steps.iter().map(of_step).max().unwrap_or_default(),
             Self::RevokedEnded { key, .. } => of_key(key),

@@ -3,7 +3,7 @@
 //! A process stays on it until its gateway sees it end, and a name stays for good. A token that has ended is unknown
 //! anyway, so it is listed only to say that its guest may still run.
 
-use paddock_catalogue::{Attachment, Disk, Key, KeyState, Step};
+use paddock_catalogue::{Attachment, Disk, Key, KeyState, Origin, Step};
 use paddock_topology::Session;
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
@@ -23,11 +23,13 @@ pub struct Revocation {
     /// The disk that it has lost, which may have another name by now. `None` for a snapshot.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub disk: Option<DiskId>,
+    #[serde(default, with = "paddock_types::added")]
+    pub origin: Origin,
 }
 
 impl Revocation {
-    pub(crate) fn of(&Attachment { key, host, session, .. }: &Attachment, since: Position) -> Self {
-        Self { key, host, state: KeyState::Revoked, since, session, disk: None }
+    pub(crate) fn of(&Attachment { key, host, session, origin, .. }: &Attachment, since: Position) -> Self {
+        Self { key, host, state: KeyState::Revoked, since, session, disk: None, origin }
     }
 
     /// Whether its gateway has yet to say that the client is done.
@@ -79,6 +81,9 @@ impl AccessControl {
         to: GatewayId,
     ) -> Option<(&'a str, &'a Revocation)> {
         let writer = disk.ownership.writer().map(|it| it.key);
+        let boot = disk.ownership.writer().and_then(|it| it.origin.boot_of(it.key));
+        let is_of_another_boot =
+            |it: &Revocation| it.origin.boot_of(it.key).zip(boot).is_some_and(|(its, ours)| its != ours);
         let runs_beside_writer = |it: &Revocation| match (it.key.process(), writer.and_then(Key::process)) {
             // A disk that was unplugged from a VM has been plugged into it again.
             (Some(loser), Some(writer)) if loser == writer && it.key.is_token() => false,
@@ -86,7 +91,7 @@ impl AccessControl {
             (Some(loser), Some(writer)) if loser != loser.shortened() => {
                 loser.boot == writer.boot && it.state != KeyState::Closed
             }
-            _ => it.state == KeyState::Revoked,
+            _ => it.state == KeyState::Revoked && !is_of_another_boot(it),
         };
         // The writer's token or name will work at the destination. An unseen client that has lost the disk there with
         // it passes for the guest. Admission refuses that key there in any case. This only spares the operator a

@@ -57,6 +57,9 @@ pub const ONE_WRITER: Feature = Feature::since(Format::FOURTH);
 /// A gateway reports the end of an unseen token's client only on evidence, so each such token stays on record until then.
 pub(crate) const ENDS_ON_EVIDENCE: Feature = Feature::since(Format::FIFTH);
 
+/// An attachment says where its client has connected from.
+pub const ORIGINS: Feature = Feature::since(Format::FIFTH);
+
 /// What the state knows of clients, apart from each disk's own [`Ownership`](paddock_catalogue::Ownership).
 ///
 /// Revocations and bars go by the export's name, because a client reconnects by name. An old VM must not reach a new

@@ -109,6 +109,11 @@ impl Key {
         matches!(self, Self::Token(..))
     }
 
+    /// Whether a gateway cannot tell two clients with this key apart.
+    pub fn is_unseen(self) -> bool {
+        matches!(self, Self::Token(_, None))
+    }
+
     /// The part of this key that a cluster of format 1 had on record. It gets the rest when the client reconnects.
     #[must_use]
     pub fn shortened(self) -> Self {
@@ -140,6 +145,11 @@ impl Key {
 }
 
 impl Process {
+    /// The part of `boot` that is the same in all PID namespaces.
+    pub fn machine_boot(self) -> u16 {
+        (self.boot & 0xffff) as u16
+    }
+
     /// See [`Key::shortened`].
     #[must_use]
     pub fn shortened(self) -> Self {

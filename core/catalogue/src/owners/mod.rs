@@ -16,6 +16,6 @@ mod transitions;
 pub use self::access::Access;
 pub use self::key::{Key, Process, Program, TokenId};
 pub use self::ownership::{
-    Attachment, BitmapBase, Hold, LatestClient, Migration, OwnerChange, Ownership, Role,
+    Attachment, BitmapBase, Hold, LatestClient, Migration, Origin, OwnerChange, Ownership, Role,
 };
 pub use self::transitions::{KeyState, Step};

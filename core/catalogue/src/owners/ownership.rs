@@ -4,6 +4,8 @@
 //! which is promoted by its first write or by the writer's end. *Readers* are read-only tokens, and work only at the
 //! host that serves the disk, since no other knows which writes were acknowledged.
 
+use std::net::IpAddr;
+
 use paddock_state_base::Token;
 use paddock_topology::{GatewayProcess, Session};
 use paddock_types::{GatewayId, Generation, Position};
@@ -33,6 +35,36 @@ pub struct Attachment {
     pub was_shared: bool,
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub latest_client: LatestClient,
+    #[serde(default, with = "paddock_types::added")]
+    pub origin: Origin,
+}
+
+/// Where a writer with a token or a name has last connected from. Nothing else is known of one whose process is unseen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Nothing has connected since the format rose to 5.
+    #[default]
+    Unknown,
+    UnixSocket,
+    Address(IpAddr),
+    /// The kernel of the gateway's machine, in the boot that has this [number](crate::Process::machine_boot).
+    Kernel(u16),
+}
+
+impl Origin {
+    /// Whether a connection from `new` may be the same client's. A device is mapped again after a reboot.
+    pub fn may_return_from(self, new: Self) -> bool {
+        self == new || matches!((self, new), (Self::Unknown, _) | (Self::Kernel(_), Self::Kernel(_)))
+    }
+
+    /// The boot of the gateway's machine that a client from here with this key cannot outlive, if that is known.
+    pub fn boot_of(self, key: Key) -> Option<u16> {
+        match (key.process(), self) {
+            (Some(process), _) => Some(process.machine_boot()),
+            (None, Self::Kernel(boot)) => Some(boot),
+            (None, _) => None,
+        }
+    }
 }
 
 /// What has last connected with a key.
@@ -118,6 +150,9 @@ pub struct Ownership {
     /// An operator vouches for the next writer.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub is_vouched_for: bool,
+    /// When a token was last taken from a client that could write. That client is served until the replicas have heard.
+    #[serde(default, with = "paddock_types::added")]
+    pub token_taken: Position,
 }
 
 impl BitmapBase {
@@ -146,6 +181,7 @@ impl Attachment {
             bases: Vec::new(),
             was_shared: false,
             latest_client: LatestClient::Unknown,
+            origin: Origin::Unknown,
         }
     }
 

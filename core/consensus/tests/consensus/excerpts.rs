@@ -253,6 +253,7 @@ fn no_part_grows_with_the_readers_that_another_host_loses_each_night() {
                 step: Step::Connect,
                 bases: Vec::new(),
                 runs_guest: false,
+                origin: paddock_membership::Origin::Unknown,
             };
             let steps = (0..64).map(step).collect();
             OwnerEvent::Report(KeyReport {
@@ -377,8 +378,7 @@ fn is_fed_with(disks: usize) -> bool {
 fn opening(state: &State, by: GatewayProcess, name: &str) -> Event {
     let ExportStatus { snapshot, version: replaces, .. } = state.export_status(name, by.gateway).unwrap();
     let disk = state.disk_named(name).unwrap().id;
-    let steps =
-        vec![KeyStep { key: Key::named([1; 16]), step: Step::Connect, bases: Vec::new(), runs_guest: false }];
+    let steps = vec![KeyStep::new(Key::named([1; 16]), Step::Connect, Vec::new())];
     OwnerEvent::Report(KeyReport { disk, snapshot, by, replaces, serial: 1, steps, is_unwritten: false })
         .into()
 }

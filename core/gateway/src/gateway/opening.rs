@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use paddock_admission::{Admission, Admissions, Arrival, Demand, ExportId};
 use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, Io, OpenError, Output};
-use paddock_membership::{Key, KeyState, Role, Subject};
+use paddock_membership::{Key, Role, Subject};
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
@@ -97,23 +97,20 @@ impl Gateway {
         self.admissions.get(&client.export)?.objection_to_loaded_guest(&self.cx, id, is_first)
     }
 
-    /// Whether a migration's destination has opened the client's disk, as it does before a guest's memory is sent.
-    pub fn is_migrating(&self, client: ClientId) -> bool {
-        let disk = self.clients.get(&client).and_then(|it| self.cx.view.disk(it.target?.0));
-        disk.is_some_and(|disk| disk.ownership.standby().is_some_and(|it| it.state != KeyState::Idle))
-    }
-
     /// Says that either side has hung up, although requests may still be read from the connection. During a
     /// migration, its writes may then be given up.
-    pub fn note_hang_up(&mut self, client: ClientId) {
-        if let Some(client) = self.clients.get_mut(&client) {
+    pub fn note_hang_up(&mut self, id: ClientId) {
+        if let Some(client) = self.clients.get_mut(&id) {
             client.has_left = true;
+            if self.admissions.get_mut(&client.export).is_some_and(|it| it.note_hang_up(id)) {
+                self.admission_timers.insert((self.cx.now, client.export.clone()));
+            }
             if let Some((disk, None)) = client.target {
                 self.timers.insert((self.cx.now, disk));
             }
             self.watch_for_stalls();
         }
-        self.drop_held(client);
+        self.drop_held(id);
     }
 
     /// Says that a client has closed its connection, ahead of the [`close`](Self::close) that follows its last

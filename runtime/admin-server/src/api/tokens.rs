@@ -11,7 +11,7 @@ use paddock_admin_types::{
 use paddock_membership::{
     Attachment, Command, Disk, Key, KeyState, NewToken, Program, Role, Token, TokenId, View,
 };
-use paddock_types::GatewayId;
+use paddock_types::{GatewayId, Position};
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -36,6 +36,8 @@ pub(super) struct Filter {
 }
 
 /// List the attachments of disks and snapshots, in order of the disks' names
+///
+/// The answer waits until the tokens that it no longer has can write nothing more.
 #[utoipa::path(
     get, path = "/attachments", operation_id = "list_attachments",
     params(Filter), responses((status = OK, body = [DiskAttachment]))
@@ -45,7 +47,7 @@ pub(super) async fn list(
     Query(filter): Query<Filter>,
 ) -> JsonResult<Vec<DiskAttachment>> {
     let view = cluster.view().await?;
-    run_blocking(move || {
+    let (all, taken) = run_blocking(move || {
         let mut all = match &filter.disk {
             Some(name) => match view.snapshot_named(name) {
                 Some((disk, _)) => {
@@ -60,9 +62,17 @@ pub(super) async fn list(
             find_gateway(&view, host)?;
             all.retain(|it| it.host == *host);
         }
-        Ok(Json(all))
+        let taken = match &filter.disk {
+            Some(name) => find_disk(&view, name).ok().map(|disk| disk.ownership.token_taken),
+            None => view.disks().map(|disk| disk.ownership.token_taken).max(),
+        };
+        Ok::<_, ApiError>((all, taken))
     })
-    .await
+    .await?;
+    if let Some(taken) = taken.filter(|&it| it != Position::default()) {
+        cluster.await_nodes(|view, reports| !view.may_ignore_fence(taken, reports)).await?;
+    }
+    Ok(Json(all))
 }
 
 /// Attach a token to a disk or snapshot. The same disk, host and label give the same token again
@@ -127,7 +137,7 @@ pub(super) async fn create(
 /// Removing a writer promotes its standby, and removing a standby cancels the migration. The answer waits until no
 /// quorum of replicas can serve the token's host any more, which takes about a lease if some are cut off.
 ///
-/// The token leaves the list of attachments before that. A caller that finds no token to remove must remove
+/// Before format 5, the token leaves the list of attachments earlier. A caller that then finds no token must remove
 /// `0-000000000000000000000000`, which changes nothing, and waits in the same way for every earlier removal.
 #[utoipa::path(
     delete, path = "/attachments/{token}", operation_id = "remove_attachment",

@@ -157,6 +157,11 @@ impl Clients {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
             return;
         }
+        for other in others.iter().map(|&it| &self.clients[it]).filter(|it| it.shown.is_alike(shown)) {
+            if let Stage::Open(frontend) = &other.stage {
+                frontend.test_connection();
+            }
+        }
         let Ok(guest) = pending.peer().map(Guest::of) else { return };
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
@@ -168,6 +173,7 @@ impl Clients {
             runs_guest,
             started,
             address: pending.address(),
+            kernel_boot: keys::machine_boot().filter(|_| pending.is_kernel()),
         };
         let base = pending.base().map(str::to_owned);
         let id = self.add(core, name.clone(), shown, arrival, guest, pending);

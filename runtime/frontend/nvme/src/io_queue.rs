@@ -52,6 +52,11 @@ impl PendingClient for Opening {
         self.socket.has_hung_up()
     }
 
+    /// Only root on this machine can connect.
+    fn is_kernel(&self) -> bool {
+        true
+    }
+
     fn accept(mut self: Box<Self>, _: &str, export: Export) -> Result<Box<dyn Frontend>, Disconnect> {
         let mut sent_ahead = [0];
         let bytes = self.socket.read_now(&mut sent_ahead)?;

@@ -85,6 +85,14 @@ impl Socket {
         self.stream.is_tcp()
     }
 
+    /// Sends a keepalive at once if the connection has been idle for a second. A host that has closed it answers with a
+    /// reset. If this fails, the usual keepalive finds that out later.
+    pub(crate) fn hasten_keepalive(&self) {
+        if self.is_tcp() {
+            _ = sockopt::set_tcp_keepidle(self.stream.as_fd(), Duration::from_secs(1));
+        }
+    }
+
     /// `None` for a unix socket, and for a connection that has broken.
     pub fn peer_address(&self) -> Option<std::net::IpAddr> {
         let peer = rustix::net::getpeername(self.stream.as_fd()).ok()??;

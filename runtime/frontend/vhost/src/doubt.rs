@@ -10,8 +10,7 @@
 //! | --- | --- | --- |
 //! | off | requests wait | answers them, and hangs up if no more follow. The next connection has nothing to answer. |
 //! | being turned on | it has answered | hangs up at once. |
-//! | on | the disk migrates | answers. A paused VM's migration then fails, and leaves the VM at its source. |
-//! | on | it does not, so the VM is being saved | answers nothing, since the save could end before QEMU has reconnected. |
+//! | on | requests wait | answers nothing, since a save or a migration could end before QEMU has reconnected. |
 
 use std::time::{Duration, Instant};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway::{Arrival, ClientId, Ending, Fate, Standing};
-use paddock_membership::{Key, OwnerEvent, Process, Program, Uptime, View};
+use paddock_membership::{Key, Origin, OwnerEvent, Process, Program, Uptime, View};
 
 use paddock_types::{DiskId, Position, Time};
 
@@ -16,6 +16,8 @@ pub(crate) struct Connections {
     processes: Processes,
     /// The hypervisors that were started to receive or to restore a guest.
     loaders: BTreeSet<Process>,
+    /// Where the clients without a process connect from. `Unknown` stands for the Unix socket.
+    origin: Origin,
     /// When each host first saw each era.
     eras_seen: BTreeMap<(HostId, Position), Uptime>,
 }
@@ -79,6 +81,11 @@ impl World {
         let now = self.uptime();
         let started = key.process().map(|it| *self.connections.processes.running.entry(it).or_insert(now));
         let is_loading = key.process().is_some_and(|it| self.connections.loaders.contains(&it));
+        let (address, kernel_boot) = match self.connections.origin {
+            Origin::Address(address) if started.is_none() => (Some(address), None),
+            Origin::Kernel(boot) if started.is_none() => (None, Some(boot)),
+            _ => (None, None),
+        };
         self.tell_fates(host, export.into());
         self.enqueue(
             host,
@@ -86,7 +93,7 @@ impl World {
                 id,
                 export.into(),
                 key,
-                Arrival { is_loading, runs_guest: key.process().is_some(), started, address: None },
+                Arrival { is_loading, runs_guest: key.process().is_some(), started, address, kernel_boot },
             )),
         );
     }
@@ -109,6 +116,10 @@ impl World {
         let ids = connections.iter().map(|&(id, _)| id).collect();
         self.enqueue(host, Input::Gateway(ToGateway::Inherit(export.into(), legacy, connections)));
         ids
+    }
+
+    pub(crate) fn connect_from(&mut self, origin: Origin) {
+        self.connections.origin = origin;
     }
 
     /// Says that the key's process is started to load a guest that has run before.

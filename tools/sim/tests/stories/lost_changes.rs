@@ -1,21 +1,21 @@
 //! Changes of the log that an operator gives up end every attachment, once (lost-changes rule).
 
 use paddock_membership::{Event, Role, Token};
-use paddock_sim::story::{Block, Cluster, Ending, Sim};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim};
 use paddock_types::Peer;
 
 use crate::forced_quorums::force_back;
 use crate::{MOMENT, minutes, monday};
 
 /// A disk whose guest has a token, which every voter knows.
-fn with_a_token() -> (Cluster, Block, Token) {
+fn with_a_token() -> (Cluster, Block, Token, Guest) {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
     let token = cluster.issue(guest.gateway, block, Role::Writer);
-    cluster.open_with(token, guest.gateway, "web-1").unwrap();
+    let guest = cluster.open_with(token, guest.gateway, "web-1").unwrap();
     cluster.run_for(cluster.lease() * 2);
-    (cluster, block, token)
+    (cluster, block, token, guest)
 }
 
 fn has_token(cluster: &Cluster, token: Token) -> bool {
@@ -28,7 +28,7 @@ fn await_forced_era(cluster: &mut Cluster) {
 
 #[test]
 fn a_guest_whose_replacement_was_given_up_does_not_get_its_disk_back() {
-    let (mut cluster, block, token) = with_a_token();
+    let (mut cluster, block, token, _) = with_a_token();
     let stale = cluster.nodes()[2];
     force_back(&mut cluster, stale, |cluster| {
         let successor = cluster.take_over(cluster.gateway(2), block);
@@ -44,7 +44,7 @@ fn a_guest_whose_replacement_was_given_up_does_not_get_its_disk_back() {
 
 #[test]
 fn a_quorum_that_is_forced_with_most_logs_keeps_every_token() {
-    let (mut cluster, block, token) = with_a_token();
+    let (mut cluster, block, token, guest) = with_a_token();
     let nodes = cluster.nodes();
     cluster.stop_all(&nodes, Ending::PowerLoss);
     nodes[..2].iter().for_each(|&node| cluster.launch(node));
@@ -53,6 +53,7 @@ fn a_quorum_that_is_forced_with_most_logs_keeps_every_token() {
     await_forced_era(&mut cluster);
     cluster.start(nodes[2]);
 
+    cluster.break_connection(guest);
     let guest = cluster.open_with(token, cluster.gateway(1), "web-1").unwrap();
     assert_eq!(cluster.read(guest, block), "monday");
     assert_eq!(cluster.disk(block).suspect_since, None);
@@ -61,7 +62,7 @@ fn a_quorum_that_is_forced_with_most_logs_keeps_every_token() {
 /// The old logs look whole, and the only drives that know better are down while the quorum is forced.
 #[test]
 fn lost_changes_that_show_only_after_a_forced_quorum_end_every_token_when_they_are_accepted() {
-    let (mut cluster, block, token) = with_a_token();
+    let (mut cluster, block, token, _) = with_a_token();
     let [first, second, witness] = cluster.replicas(block);
     let backups = [first, second].map(|node| (node, cluster.back_up(node)));
     let position = cluster.state().position();
@@ -90,7 +91,7 @@ fn lost_changes_that_show_only_after_a_forced_quorum_end_every_token_when_they_a
 
 #[test]
 fn accepting_the_changes_that_a_forced_quorum_gave_up_ends_no_attachment_a_second_time() {
-    let (mut cluster, block, _) = with_a_token();
+    let (mut cluster, block, _, _) = with_a_token();
     let stale = cluster.nodes()[2];
     force_back(&mut cluster, stale, |cluster| {
         let successor = cluster.take_over(cluster.gateway(2), block);
@@ -107,7 +108,7 @@ fn accepting_the_changes_that_a_forced_quorum_gave_up_ends_no_attachment_a_secon
 /// It may be part of a rehearsal's copy.
 #[test]
 fn accepting_that_a_host_has_shown_another_history_ends_no_attachment() {
-    let (mut cluster, _, token) = with_a_token();
+    let (mut cluster, _, token, _) = with_a_token();
     let node = cluster.nodes()[0];
     cluster.propose_as_node(node, Event::ForkSeen(Peer::Node(cluster.id(cluster.nodes()[1]))));
     cluster.wait_until(|cluster| cluster.state().forked_peers().next().is_some());

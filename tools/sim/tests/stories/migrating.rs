@@ -9,7 +9,7 @@ use paddock_membership::{Command, Event, Limits, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
 
-use crate::ownership::{is_revoked, monday_in_a_program, monday_over_tcp};
+use crate::ownership::{connect_beside, is_revoked, monday_in_a_program, monday_over_tcp};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// Names the second gateway as the destination, and opens the disk there.
@@ -364,7 +364,7 @@ fn a_write_that_a_replaced_connection_delivers_after_the_destination_has_read_do
     let (mut cluster, replaced, block) = monday_over_tcp();
     let destination = open_at_destination(&mut cluster, block);
     cluster.abandon(replaced);
-    let source = cluster.reconnect(replaced, "web-1").unwrap();
+    let source = connect_beside(&mut cluster, replaced, block);
     assert_eq!(cluster.read(destination, block), "monday");
 
     cluster.begin_write(replaced, block, "tuesday");

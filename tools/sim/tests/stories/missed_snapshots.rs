@@ -5,7 +5,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Guest, Interception, Sim, Traffic};
 
-use crate::ownership::monday_over_tcp;
+use crate::ownership::{connect_beside, monday_over_tcp, order};
 use crate::{MOMENT, monday};
 
 /// Cuts the guest's gateway off, takes a snapshot, and ends both that cut and `stall`. Returns the block of a clone.
@@ -151,7 +151,7 @@ fn a_write_that_is_held_back_for_a_snapshot_does_not_land_once_its_connection_ha
 fn a_write_that_a_replaced_connection_delivers_after_a_snapshot_does_not_land() {
     let (mut cluster, dead, block) = monday_over_tcp();
     cluster.abandon(dead);
-    let newer = cluster.reconnect(dead, "web-1").unwrap();
+    let newer = connect_beside(&mut cluster, dead, block);
     cluster.disconnect(newer);
     snapshot(&mut cluster, block);
 
@@ -172,7 +172,7 @@ fn an_unanswered_write_that_the_network_delivers_after_a_snapshot_lands_while_it
     let write = cluster.begin_write(dead, block, "tuesday");
     _ = cluster.stalls(write);
 
-    let guest = cluster.reconnect(dead, "web-1").unwrap();
+    let guest = connect_beside(&mut cluster, dead, block);
     let found = cluster.read(guest, block);
     expect_failure("has landed", || assert_eq!(found, "monday", "the write has landed"));
 }
@@ -199,13 +199,14 @@ fn a_client_over_tcp_is_not_hung_up_on_for_a_snapshot_that_its_gateway_has_misse
     snapshot(&mut cluster, block);
     cluster.lose(cut);
 
-    let guest = cluster.reconnect(dead, "web-1").unwrap();
+    let guest = connect_beside(&mut cluster, dead, block);
     cluster.write(guest, block, "tuesday");
 }
 
 #[test]
 fn connections_over_tcp_that_are_admitted_by_the_view_that_shows_a_snapshot_are_not_hung_up_on_for_it() {
     let (mut cluster, guest, block) = monday_over_tcp();
+    order(&mut cluster, Command::Admit { disk: block.disk, snapshot: None });
     let (gateway, everyone) = ([guest.gateway], cluster.everyone());
     // The first connection's report makes the others' stale, so that those two share the next.
     let entries = cluster.intercept(Traffic::Events, &everyone, &gateway);

@@ -382,3 +382,21 @@ fn a_running_guest_that_has_lost_a_disk_is_not_reported_as_ended_when_the_disk_s
     cluster.run_for(cluster.lease());
     assert!(cluster.state().owners().revocations("web-1").iter().any(|it| it.key == name_in(1)));
 }
+
+#[test]
+fn a_take_over_during_a_migration_takes_the_disk_from_both_sides() {
+    for shows in [Shows::Plain, Shows::Name, Shows::Token] {
+        let (mut cluster, source, block, keys) = guest_that(shows, Sim::new());
+        let there = cluster.gateway(2);
+        migrate(&mut cluster, block, Some(there));
+        let destination = cluster.load_guest(keys(2), there, "web-1").unwrap();
+
+        order(&mut cluster, Command::TakeOver { disk: block.disk });
+
+        assert_is_fenced(&mut cluster, destination, block);
+        assert_is_fenced(&mut cluster, source, block);
+        assert!(cluster.reconnect(destination, "web-1").is_err(), "{shows:?}");
+        let next = cluster.open_showing(vm(3), there, "web-1").unwrap();
+        assert_eq!(cluster.read(next, block), "monday");
+    }
+}

@@ -87,6 +87,15 @@ pub(crate) fn order(cluster: &mut Cluster, command: Command) {
     cluster.run_for(MOMENT);
 }
 
+/// Opens a further connection. An unseen writer needs an operator's word for that.
+#[track_caller]
+pub(crate) fn connect_beside(cluster: &mut Cluster, guest: Guest, block: Block) -> Guest {
+    if guest.key.is_unseen() {
+        order(cluster, Command::Admit { disk: block.disk, snapshot: None });
+    }
+    cluster.reconnect(guest, "web-1").unwrap()
+}
+
 fn restart_and_reconnect(cluster: &mut Cluster, guest: Guest) -> Result<Guest, OpenError> {
     cluster.stop(guest.gateway, Ending::Kill);
     cluster.launch(guest.gateway);
@@ -288,7 +297,7 @@ fn a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_
 #[test]
 fn a_client_keeps_its_disk_when_the_gateway_hangs_up_on_its_last_connection_although_it_had_a_newer_one() {
     for (mut cluster, guest, block) in [monday_in_a_program(), monday_over_tcp()] {
-        let newer = cluster.reconnect(guest, "web-1").unwrap();
+        let newer = connect_beside(&mut cluster, guest, block);
         cluster.write(newer, block, "tuesday");
         cluster.disconnect(newer);
         let hung_up_on = cluster.begin_write(guest, block, "wednesday");
@@ -897,7 +906,7 @@ fn a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused() {
     let losses: [fn(&mut Cluster, Guest, Block) -> Guest; 2] = [
         |cluster, guest, _| restart_and_reconnect(cluster, guest).unwrap(),
         |cluster, first, block| {
-            let second = cluster.reconnect(first, "web-1").unwrap();
+            let second = connect_beside(cluster, first, block);
             cluster.write(second, block, "monday");
             cluster.begin_write(first, block, "wednesday");
             cluster.run_for(MOMENT);

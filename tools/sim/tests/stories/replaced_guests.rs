@@ -1,7 +1,7 @@
 //! A guest that has lost its disk finds no way back to it, and none of its writes lands any more.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_membership::{Command, CopyId, Format, Key, Process, Program, Role};
+use paddock_membership::{Command, CopyId, Format, Key, Origin, Process, Program, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::ownership::{monday_in_a_program, order};
@@ -169,4 +169,21 @@ fn a_replaced_guest_that_has_said_goodbye_holds_up_no_migration_although_it_had_
     cluster.disconnect(old);
 
     assert!(may_migrate(&mut cluster, new, block));
+}
+
+#[test]
+fn a_replaced_guest_on_a_mapped_device_holds_up_a_migration_only_until_its_machine_reboots() {
+    for boot in [1, 2] {
+        let (mut cluster, [_, new], block) = replace_unseen_guest(Sim::new(), |cluster, old| {
+            cluster.connect_from(Origin::Kernel(1));
+            cluster.disconnect(old);
+            let old = cluster.reconnect(old, "web-1").unwrap();
+            cluster.stop(old.gateway, Ending::PowerLoss);
+            cluster.launch(old.gateway);
+            cluster.connect_from(Origin::Kernel(boot));
+            old
+        });
+
+        assert_eq!(may_migrate(&mut cluster, new, block), boot == 2);
+    }
 }

@@ -6,7 +6,7 @@ use paddock_membership::{Command, CopyId, Key};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, SavedGuest, Sim, Traffic};
 
 use crate::migrating::{cancel, open_at_destination};
-use crate::ownership::monday_over_tcp;
+use crate::ownership::{connect_beside, monday_over_tcp};
 use crate::{MOMENT, monday};
 
 /// The old process's steps.
@@ -134,7 +134,7 @@ fn the_old_process_s_last_events_do_not_take_the_disk_from_its_successor() {
 #[test]
 fn a_late_write_does_not_land_on_what_a_newer_connection_wrote_before_the_succession() {
     let (mut cluster, given_up, block) = monday_over_tcp();
-    let newer = cluster.reconnect(given_up, "web-1").unwrap();
+    let newer = connect_beside(&mut cluster, given_up, block);
     cluster.write(newer, block, "tuesday");
     let [given_up, newer] = succeed(&mut cluster, block, [given_up, newer]);
 
@@ -146,7 +146,7 @@ fn a_late_write_does_not_land_on_what_a_newer_connection_wrote_before_the_succes
 #[test]
 fn inherited_connections_keep_their_order_of_age() {
     let (mut cluster, given_up, block) = monday_over_tcp();
-    let newer = cluster.reconnect(given_up, "web-1").unwrap();
+    let newer = connect_beside(&mut cluster, given_up, block);
     let [newer, given_up] = succeed(&mut cluster, block, [newer, given_up]);
     assert_eq!(cluster.read(newer, block), "monday");
 

@@ -247,6 +247,10 @@ impl<P: Protocol> Frontend for Connection<P> {
         self.socket.has_hung_up()
     }
 
+    fn test_connection(&self) {
+        self.socket.hasten_keepalive();
+    }
+
     fn gives_up_at_end(&self) -> bool {
         self.protocol.gives_up_at_end()
     }

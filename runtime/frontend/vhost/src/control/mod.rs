@@ -192,7 +192,7 @@ impl Control {
         let is_in_doubt = self.follow_doubt()?;
         let is_logging = lock(&self.device).is_logging();
         if had_message || is_logging || awaited_other_devices || self.custody.flag.is_refused_anywhere() {
-            self.run_or_pause_rings(is_in_doubt && !context.is_some_and(ClientContext::is_migrating))?;
+            self.run_or_pause_rings(is_in_doubt)?;
         }
         // A later device may hold the hypervisor. This one must then take the flag, and gets no message to wake it.
         let awaits_later_devices = self.arrival.is_some()
