@@ -21,3 +21,9 @@ None
 ## Test
 
 *cluster* `resets_beside_a_stalled_slot_do_not_keep_a_host_from_the_other_slots`
+
+## The same on vhost-user-blk
+
+An independent test of 0.4.0 paused and resumed a VM whose write of 2 MiB waited for a slot. After seven pauses, reads of healthy slots hung.
+Each stop of a queue gives its requests up, but only those of a connection that had ended were withdrawn. That condition is gone. Test: `a_stalled_write_takes_no_more_memory_with_each_pause_of_its_guest`.
+By reading, a stalled read still leaves a copy at each pause, since reads share their lock and so have begun.

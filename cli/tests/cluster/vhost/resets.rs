@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 use paddock_nbd_client::{Client, Uri};
 
 use super::hypervisor::{DATA, Hypervisor};
-use crate::rig::{self, Rig, WAIT_TIMEOUT};
+use crate::nbd::small_cluster;
+use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
 
 const OLD: [u8; 512] = [0; 512];
 const NEW: [u8; 512] = [7; 512];
@@ -40,6 +41,30 @@ fn a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_sam
     let (rig, mut guest) = guest_on_the_first_of_two_hosts();
     snapshot_behind_an_unanswered_write(&rig, &mut guest);
 
+    guest.start_queues().unwrap();
+    guest.await_success();
+    assert_eq!(read_after_a_reset(&mut guest), NEW);
+}
+
+#[test]
+fn a_stalled_write_takes_no_more_memory_with_each_pause_of_its_guest() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "workers = 1");
+    rig.run("disk create vm 4M");
+    let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(&mut guest);
+    let held = || rig.metric("g1", r#"paddock_gateway_held_bytes{worker="0"}"#);
+    let one_copy = held();
+
+    for _ in 0..3 {
+        guest.start_queues().unwrap();
+        guest.await_turn().unwrap();
+        guest.stop_queues();
+    }
+
+    until("the repeats are withdrawn", || held() == one_copy);
+    drop(partition);
     guest.start_queues().unwrap();
     guest.await_success();
     assert_eq!(read_after_a_reset(&mut guest), NEW);

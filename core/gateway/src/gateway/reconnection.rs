@@ -60,9 +60,7 @@ impl Gateway {
         for &number in &given_up {
             self.requests.get_mut(number).expect("it was just listed").is_given_up = true;
         }
-        if self.clients.get(&client).is_some_and(|it| it.has_left) {
-            self.withdraw_given_up(&given_up);
-        }
+        self.withdraw_given_up(&given_up);
         if let Some((disk, None)) = self.clients.get(&client).and_then(|client| client.target) {
             self.timers.insert((now, disk));
         }

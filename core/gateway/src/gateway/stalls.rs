@@ -9,8 +9,8 @@
 //! migration's destination waits for the disk. One that is writing a repair could still change its block, so it
 //! ends with its generation instead: the disk is attached anew, and stays unclean.
 //!
-//! A host that resets its controller leaves its stalled requests behind each time, and sends them again. Those that it
-//! has given up are withdrawn unless they have begun, or their copies would take all of the disk's memory.
+//! A host that resets its controller, or a VM that is paused, leaves its stalled requests behind each time, and sends them
+//! again. Those that it has given up are withdrawn unless they have begun, or their copies would take all of the disk's memory.
 //!
 //! The gateway looks for stalled operations on a timer, which runs only while a piece waits, a disk is
 //! being quiesced, or a client has left a read behind.
@@ -73,7 +73,7 @@ impl Gateway {
         }
     }
 
-    /// Withdraws what a client that has left has given up, as far as that only waits for a lock.
+    /// Withdraws what a client has given up, as far as that only waits for a lock.
     pub(super) fn withdraw_given_up(&mut self, requests: &BTreeSet<u64>) {
         for request in self.operations.fail_unbegun(&mut self.io, requests) {
             self.requests.get_mut(request).expect("a request outlives its pieces").is_abandoned = true;
