@@ -8,5 +8,6 @@ Nobody else has reviewed these yet.
 | `a_quorum_that_is_forced_with_most_logs_keeps_every_token` | It ends the token's first connection before it opens the second. | Yes. |
 | `a_token_or_name_that_is_connected_is_refused_to_a_client_at_another_address` | Its first client has one connection, and not two. | Yes for the refusal. A story checks a name's second connection. |
 | `a_take_over_promotes_a_standby_and_the_next_one_fences_that` | It is now `a_take_over_fences_a_standby_too`. | Stricter: [one take-over](../bugs/take-over-left-a-migration-s-destination.md) must fence both sides. |
+| `a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_then_be_taken_over_itself` | It is now `a_destination_gets_the_disk_when_its_source_closes_or_is_evicted_and_can_then_be_taken_over`, and evicts the source's host. | Yes, for the command that now leaves the disk to the destination. |
 | `a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_next` | It takes the disk over once, and not twice. | Yes. |
 | `a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the_copy` | It is now expected to fail, since [the stall was chosen over a lost memory](../bugs/vm-saved-over-a-restart-cannot-be-loaded.md). | No. `a_guest_whose_migration_began_while_its_gateway_was_away_is_served_when_it_has_arrived` demands what is left. |

@@ -930,14 +930,14 @@ fn no_readmission_lets_a_process_in_that_still_has_its_old_connection() {
 }
 
 #[test]
-fn a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_then_be_taken_over_itself() {
+fn a_destination_gets_the_disk_when_its_source_closes_or_is_evicted_and_can_then_be_taken_over() {
     let rig = two_hosts(LONG_HOLD);
     for is_taken in [false, true] {
         let source = rig.open_at("g1").unwrap();
         rig.run("disk migrate vm --from g1 --to g2");
         let mut destination = QemuIo::open(&rig, "g2", "vm", SHORT_RECONNECT);
         if is_taken {
-            rig.run("disk take-over vm --yes");
+            rig.run("gateway evict g1 --yes");
         } else {
             drop(source);
         }
