@@ -24,6 +24,7 @@ A refusal that is made before a command is proposed changes no replay, so it nee
 | Subject | Part of the state |
 | --- | --- |
 | A store is given up only on its own word that it is empty; a drive's life | topology |
+| A drive that a gateway has seen reverted has no proof | topology |
 | A client ends only on evidence; tokens of saved guests; unseen writers | access |
 | Marked disks refuse new clients; recoveries that wait | catalogue, access |
 | A mirror's group as a record | catalogue |

@@ -15,6 +15,7 @@ mod leveller;
 mod links;
 mod move_planner;
 mod retirements;
+mod reverts;
 mod scan;
 mod stopwatches;
 mod stray_copies;
@@ -34,6 +35,7 @@ use self::handovers::Handovers;
 use self::leveller::Leveller;
 use self::links::LinkJudge;
 use self::move_planner::MovePlanner;
+use self::reverts::Reverts;
 use self::stopwatches::{Stopwatches, Wait};
 use self::stray_copies::StrayCopies;
 use self::suspects::Suspects;
@@ -57,6 +59,7 @@ pub struct Balancer {
     leveller: Leveller,
     handovers: Handovers,
     links: LinkJudge,
+    reverts: Reverts,
     move_planner: MovePlanner,
     watermarks_checked: Time,
     all_watermarks_checked: Option<Time>,
@@ -120,6 +123,7 @@ impl Balancer {
             leveller: Leveller::new(tuning),
             handovers: Handovers::new(tuning.tick),
             links: LinkJudge::default(),
+            reverts: Reverts::default(),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
             all_watermarks_checked: None,
@@ -196,6 +200,7 @@ impl Balancer {
         events.extend(self.overdue_groups(now, state));
         events.extend(self.whole_copies.poll(now, state));
         events.extend(self.links.poll(now, state, reports));
+        events.extend(self.reverts.poll(now, self.tuning.tick, state, reports));
         events.extend(self.trash.poll(now, state));
         events.extend(self.stray_copies.poll(now, state));
         if let Some(event) = self.watermarks(now, state, reports) {

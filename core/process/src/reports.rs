@@ -44,6 +44,7 @@ impl Reports {
     /// The cluster sees all workers as one gateway.
     pub fn gateway(&self) -> GatewayReport {
         let workers = || self.gateway_workers.iter().map(|(report, _)| report);
+        let witness = workers().find(|report| report.rolled_back.is_some());
         GatewayReport {
             hints_owed: workers().map(|report| report.hints_owed).sum(),
             lag: workers().map(|report| report.lag).max().unwrap_or_default(),
@@ -57,7 +58,8 @@ impl Reports {
             missing: workers().map(|report| report.missing).fold(Missing::Nobody, Missing::plus),
             missing_in: workers().fold(PoolSet::default(), |all, report| all.plus(report.missing_in)),
             probed: workers().map(|report| report.probed).reduce(Probed::plus).unwrap_or_default(),
-            rolled_back: workers().find_map(|report| report.rolled_back),
+            rolled_back: witness.and_then(|report| report.rolled_back),
+            rolled_back_since: witness.map(|report| report.rolled_back_since).unwrap_or_default(),
         }
     }
 

@@ -71,7 +71,7 @@ pub use overtaken::Overtaken;
 pub use per_drive::{PerDrive, Watermarks};
 pub use pool::{DEFAULT_POOL, POOLS};
 pub use quorum::ReplicaSet;
-pub use rejoin::Verdict;
+pub use rejoin::{LOGGED_REVERTS, Verdict};
 pub use report::{
     BlindSpots, GatewayReport, HeartbeatId, Missing, Pace, Rates, ReceivedReport, Report, Reports,
     StoreReport, store_of,

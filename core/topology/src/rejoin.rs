@@ -3,10 +3,14 @@
 //! Evidence that a drive has gone back can always be missing, so it only raises the alarm. Safety rests on this: a
 //! drive counts at once only if it proves that it is complete.
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::{DriveId, Epoch, Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Drive, DriveArrival, Standing, Topology};
+
+/// A drive that a gateway has seen forget writes has no proof at its next rejoin.
+pub const LOGGED_REVERTS: Feature = Feature::since(Format::FIFTH);
 
 /// What a rejoin finds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

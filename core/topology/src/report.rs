@@ -252,12 +252,15 @@ pub struct GatewayReport {
     /// `None` while its guests are idle.
     pub traffic: Option<Traffic>,
     /// A node whose watermark the gateway has seen fall within one process, and whose answers it no longer
-    /// counts. It is only shown, because a gateway may lie.
+    /// counts. A gateway may lie, so all that follows is a verification at the drive's next rejoin.
     pub rolled_back: Option<DriveId>,
     pub probed: Probed,
     /// The pools of the nodes that are `missing`. Empty if that is not said.
     #[serde(default, with = "paddock_types::added")]
     pub missing_in: paddock_placement::PoolSet,
+    /// The last rejoin of the drive that is `rolled_back`.
+    #[serde(default, with = "paddock_types::added")]
+    pub rolled_back_since: Epoch,
 }
 
 /// Which nodes miss a gateway's writes. One node alone may stop all the same, since the others have them.

@@ -52,6 +52,9 @@ pub struct Topology {
     /// The names of the pools other than the default one.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pools: OrdMap<PoolId, String>,
+    /// The drives that a gateway has seen forget writes since their last rejoin.
+    #[serde(default, with = "paddock_types::added")]
+    pub seen_reverted: OrdSet<DriveId>,
 }
 
 impl Topology {
@@ -77,6 +80,7 @@ impl Topology {
             deposits: OrdMap::new(),
             grantors: crate::Grantors::default(),
             pools: OrdMap::new(),
+            seen_reverted: OrdSet::new(),
         }
     }
 

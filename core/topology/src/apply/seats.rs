@@ -10,13 +10,22 @@ use super::Change;
 use crate::{DriveArrival, SIGNED_WATERMARKS, SeatChange, Standing, Verdict};
 
 impl Change<'_> {
+    pub fn revert_seen(&mut self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
+        require(self.state.drive(drive).is_some_and(|it| it.rejoin_epoch == rejoin_epoch))?;
+        require(self.state.seen_reverted.insert(drive).is_none())
+    }
+
     /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
     /// whether the drive has lost data.
     pub(super) fn review_seats(&mut self, drive: DriveId, arrival: &DriveArrival) -> bool {
-        let record = self.state.expect_drive(drive);
-        let verdict = self.state.judge(arrival, record);
+        // A node that ran on after a revert has made up for its watermarks, and leaves notes that seem to prove it complete.
+        let was_reverted = self.state.seen_reverted.remove(&drive).is_some();
+        let verdict = match self.state.judge(arrival, self.state.expect_drive(drive)) {
+            Verdict::Proven if was_reverted => Verdict::Unproven,
+            verdict => verdict,
+        };
         if verdict == Verdict::Behind {
-            self.replace_store(drive, arrival);
+            self.replace_store(drive, arrival, was_reverted);
             return true;
         }
         let lost = match &arrival.losses {
@@ -37,9 +46,10 @@ impl Change<'_> {
 
     /// The drive has come with another store, or one that has gone back. It loses every seat. If that store is the one
     /// that it had before, it regains those that are still lost.
-    fn replace_store(&mut self, drive: DriveId, arrival: &DriveArrival) {
+    fn replace_store(&mut self, drive: DriveId, arrival: &DriveArrival, was_reverted: bool) {
         let (drive, record) = (drive, self.state.expect_drive(drive));
-        let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
+        let was_verified = self.state.doubted_at(drive).is_none() && !was_reverted;
+        let replaced = self.state.former_store(arrival, record, was_verified);
         let former = self.state.slots.former_store(drive).cloned();
         let is_earlier_state = self.state.is_earlier_state(arrival, drive);
         self.state.members.update_drive(drive, |record| record.is_earlier_state = is_earlier_state);

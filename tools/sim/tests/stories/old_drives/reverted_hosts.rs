@@ -199,6 +199,43 @@ fn a_revert_that_is_hidden_from_the_hardware_clock_and_that_no_voter_can_see_giv
     expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
 }
 
+/// Only the gateway has seen the revert. It is gone by the time that the node restarts with notes that seem whole.
+#[test]
+fn a_restart_does_not_pass_a_drive_for_complete_that_a_gateway_has_seen_reverted() {
+    let [(mut cluster, [other, writer], [elsewhere, block]), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, other, elsewhere) = monday(Sim::new());
+        let block = cluster.create_disk("web-2");
+        let writer = cluster.open(cluster.gateway(2), block);
+        cluster.write(writer, block, "monday");
+        cluster.run_for(cluster.lease() * 2);
+        (cluster, [other, writer], [elsewhere, block])
+    });
+    let [reverted, partner, behind] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[partner]);
+    cluster.intercept(Traffic::Io, &[writer.gateway], &[behind]);
+    cluster.write(writer, block, "tuesday");
+    cluster.pause(partner, &[Thread::Data]);
+    cluster.revert(reverted, earlier);
+    cluster.begin_read(writer, block);
+    cluster.run_for(MOMENT);
+    for nth in 1..=3 {
+        cluster.write(other, elsewhere.plus(nth), "later");
+    }
+    cluster.run_for(cluster.lease() / 4);
+    assert!(cluster.control(reverted).is_some(), "the node has found out by itself");
+    cluster.stop(writer.gateway, Ending::Kill);
+
+    cluster.stop(reverted, Ending::Kill);
+    cluster.start(reverted);
+    cluster.run_for(cluster.lease() / 4);
+    let reader = cluster.take_over(other.gateway, block);
+    let read = cluster.begin_read(reader, block);
+    cluster.run_for(cluster.lease() / 4);
+    cluster.resume(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    assert!(cluster.state().seen_reverted.is_empty());
+}
+
 /// So a heartbeat from after a take-over does not show that a drive has all which it had acknowledged before.
 #[test]
 fn a_rotten_write_is_no_orphan_beside_a_reverted_drive_that_was_heard_after_the_take_over() {
