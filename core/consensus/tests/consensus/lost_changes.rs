@@ -1,7 +1,7 @@
 //! What a forced quorum does before anything else is ordered (lost-changes rule).
 
 use paddock_consensus::{GENESIS_NOTE, genesis};
-use paddock_membership::{Format, Settings};
+use paddock_membership::{Format, LOST_CHANGES, Settings};
 
 use crate::cluster::Cluster;
 use crate::{LEASE, millis, seconds};
@@ -41,7 +41,11 @@ fn a_forced_quorum_raises_the_format_and_gives_changes_up_only_if_most_logs_are_
         for (running, wiped, gives_up) in [(2, 0, false), (2, 1, true), (3, 2, true)] {
             let mut cluster = after_a_blackout(format, running, wiped);
             cluster.force_quorum(0);
-            assert_eq!(outcome(cluster), (Format::NEWEST, gives_up), "{running} run in {format}");
+            assert_eq!(
+                outcome(cluster),
+                (format.max(LOST_CHANGES.format()), gives_up),
+                "{running} run in {format}"
+            );
         }
     }
 }
@@ -57,6 +61,6 @@ fn changes_are_given_up_although_the_voters_lose_power_just_after_they_were_forc
         cluster.start(0..2);
         cluster.run_for(seconds(3));
         cluster.force_quorum(0);
-        assert_eq!(outcome(cluster), (Format::NEWEST, true), "after {moment:?}");
+        assert_eq!(outcome(cluster), (LOST_CHANGES.format(), true), "after {moment:?}");
     }
 }
