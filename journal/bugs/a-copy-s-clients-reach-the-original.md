@@ -15,4 +15,4 @@ See [The contacts choose the history](../learned-addresses.md). The runners, the
 ## Test
 
 `no_copy_of_a_gateway_and_any_of_three_nodes_changes_the_original` and its twin with five nodes copy every subset. Without the fix, the first subset failed with the copied gateway's hello in the original's log.
-`the_commands_and_the_gateway_of_a_copy_never_reach_the_original` runs real processes.
+`the_commands_and_the_gateway_of_a_copy_never_reach_the_original` runs real processes. `test_a_copy_of_the_cluster_does_not_lead_the_driver_to_the_original` is for Cinder.

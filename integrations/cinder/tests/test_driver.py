@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest import mock
 
 import pytest
+import tomllib
 from cinder import context, exception, objects, privsep, rpc
 from oslo_config import cfg
 
@@ -16,7 +17,7 @@ objects.register_all()
 
 from cinder.db import migration  # noqa: E402
 from cinder.volume import api, manager, qos_specs, volume_types, volume_utils  # noqa: E402
-from paddock_cinder.api import Api  # noqa: E402
+from paddock_cinder.api import Api, Refused  # noqa: E402
 from paddock_cinder.driver import GIB, IMAGE_COPY, _copy  # noqa: E402
 
 FIRST, SECOND = str(uuid.uuid4()), str(uuid.uuid4())
@@ -549,3 +550,29 @@ def test_the_driver_works_while_the_node_that_it_asks_first_is_down(backend, clu
     finally:
         cluster.dev(f"{cure} n1")
         cluster.run("wait")
+
+
+def test_a_copy_of_the_cluster_does_not_lead_the_driver_to_the_original(cluster):
+    original = tomllib.loads(cluster.driver_config.read_text())["nodes"]
+
+    class CopyWithoutQuorum(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200 if "credentials" in self.path else 503)
+            self.send_header("Paddock-Nodes", " ".join(original))
+            self.send_header("Paddock-Anchor", "7.1234")
+            self.end_headers()
+            self.wfile.write(b'{"revocations": [], "message": "no quorum"}')
+
+    credential, config = cluster.folder / "copy.pem", cluster.folder / "rehearsal.toml"
+    cluster.run(f"credential issue node copy {credential} --authority {cluster.folder / 'authority.pem'}")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(credential)
+    with HTTPServer(("127.0.0.1", 0), CopyWithoutQuorum) as copy, ThreadPoolExecutor() as pool:
+        copy.socket = tls.wrap_socket(copy.socket, server_side=True)
+        config.write_text(f'credential = "cinder.pem"\nnodes = ["127.0.0.1:{copy.server_port}"]')
+        pool.submit(copy.serve_forever, 0.01)
+        try:
+            with mock.patch("paddock_cinder.api.PATIENCE_SECONDS", 2), pytest.raises(Refused, match="lacks the history"):
+                Api(config).get("/disks")
+        finally:
+            copy.shutdown()
