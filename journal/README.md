@@ -216,4 +216,5 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The promises in detail](promises-in-detail.md) | Exactly where do the promises about full and old drives end? *Superseded.* |
 | [Clients, drivers and the store](leads-about-clients-and-drivers.md) | What became of the leads that the tests of 0.2.0 left? |
 | [Voters, eras and upgrades](leads-about-voters.md) | What became of the open leads about the event log? |
+| [A mark that keeps new clients out](binding-marks.md) | Who may open a disk that may have lost data, and how do its copies carry that mark? |
 | [Waits](waits.md) | Where does Paddock wait by design, and which test shows each case? |

@@ -147,3 +147,6 @@ In 0.5.0, V163 has an exception: a disk that is restored beside its original doe
 | V17 | A writer that the gateway cannot see has one connection, and not 64, unless it shows a name over TCP. | [Two such clients both wrote](bugs/two-machines-wrote-with-one-token.md). | Weaker, so that V35 and V36 hold. |
 | V35, V36 | Two unseen clients with one token both write only if the second comes from the same place while the first has no connection. Names over TCP are as before. | The same. | Stronger. |
 | V37 | A take-over during a migration fences both sides. | [It fenced only the source](bugs/take-over-left-a-migration-s-destination.md). | Stronger. |
+## Marked disks, in 0.5.0
+
+A disk that may have lost data no longer opens for a new client until its loss is acknowledged, and its raw export needs `--unmarked`. `disk import` refuses a backup that has the length of a raw image, without `--backup`. [The decision](binding-marks.md) has the reasons.

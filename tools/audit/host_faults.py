@@ -81,6 +81,8 @@ def follow_runbooks(t: Trial) -> None:
             t.say("the operator forces a quorum:", t.attempt("force-quorum", "--yes").returncode)
         elif says(t, "DRIVES_UNVERIFIED") or says(t, "DATA_LOST"):
             t.say("the operator accepts a loss:", t.attempt("accept-loss", "--yes").returncode)
+        if says(t, "DISKS_NEED_CHECKING"):
+            t.say("the operator acknowledges a loss:", t.attempt("disk", "acknowledge-loss", "--all").returncode)
 
 
 def power_round(t, has_bad_drive):

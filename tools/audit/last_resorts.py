@@ -49,6 +49,7 @@ def accept_loss(t, gateway_is_down=False):
     t.await_failure_of(hit)
     t.unload()
     t.run("gateway", "readmit", "g1")
+    t.run("disk", "acknowledge-loss", "--all")
     t.load("g1")
     t.serves(1)
     t.settle()

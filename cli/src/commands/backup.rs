@@ -338,6 +338,7 @@ fn show_points(context: &Context, points: &[Listed]) {
     context.show_table(points, header, |it| {
         let cluster = if is_shared { format!(" of {}", it.cluster) } else { String::new() };
         let condition = match it.condition {
+            Condition::Stored if it.may_have_lost_data => "may have lost data",
             Condition::Stored => "stored",
             Condition::Damaged => "damaged",
             Condition::Unreadable => "damaged, or of another key",

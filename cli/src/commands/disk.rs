@@ -103,7 +103,7 @@ first.")]
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Say that a disk which may have lost data has been checked or restored, so that status no longer names it
+    /// Say that a disk which may have lost data has been checked or restored, so that it admits new clients again
     AcknowledgeLoss {
         #[arg(required_unless_present = "all")]
         name: Option<String>,
@@ -337,7 +337,7 @@ fn describe(
         (
             "WARNING",
             disk.may_have_lost_data.then(|| {
-                format!("may have lost data; check it, then `paddock disk acknowledge-loss {name}`")
+                format!("may have lost data, and admits no new client; check it, then `paddock disk acknowledge-loss {name}`")
             }),
         ),
         ("pool", Some(disk.pool.clone()).filter(|pool| pool != paddock_admin_types::DEFAULT_POOL)),

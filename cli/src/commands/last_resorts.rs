@@ -187,7 +187,7 @@ impl AcceptLoss {
         }
         if !loss.slots.is_empty() {
             outcome += &format!(
-                "\ncheck the file systems on {}; status names each disk until you run paddock disk acknowledge-loss",
+                "\ncheck the file systems on {}; no VM can start on them until you run paddock disk acknowledge-loss",
                 changed_by(&loss)
             );
         }

@@ -298,6 +298,7 @@ fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
 
     rig.run("accept-loss --yes");
     rig.settle();
+    rig.run("disk acknowledge-loss vm");
     assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [7; 4096], "the one copy left had the write");
 }
 

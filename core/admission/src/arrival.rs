@@ -49,6 +49,10 @@ impl Arrival {
                 OpenError::UnknownName { name: name(), host: view.host_name(status.host()) }
             }
             None if reconnects(status, key) => return None,
+            // A copy passes the mark on.
+            None if status.disk.suspect_since.is_some() && !key.is_copy() => {
+                OpenError::MayHaveLostData { name: name(), disk: status.disk.name.clone() }
+            }
             // A copy or a job is simply run again, whereas a guest would wait for good.
             None if key.may_reconnect() && is_being_removed(view, status) => {
                 OpenError::NodeIsLeaving { name: name(), host: view.host_name(status.host()) }

@@ -57,6 +57,5 @@ fn stray_copy(disk: &Disk) -> Option<CopyId> {
     if let Unfinished::Apply { base, .. } = mark {
         disk.history.snapshot(base?)?;
     }
-    // One that has asked for its snapshot has written everything.
-    mark.copy().filter(|_| disk.history.pending.is_none())
+    mark.copy().filter(|_| !disk.awaits_last_snapshot())
 }

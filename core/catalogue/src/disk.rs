@@ -118,6 +118,8 @@ impl Disk {
     /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
     pub const MAX_BYTES: u64 = 64 << 40;
     pub const SECTOR_BYTES: u64 = 512;
+    /// Bounds the layers that one read looks through.
+    pub const MAX_SNAPSHOTS: usize = 256;
 
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
         self.stripes().slot_of(index)

@@ -48,6 +48,12 @@ pub struct History {
     /// The entry that last accepted a loss of the disk's data. A later flattening would hide that in `rewritten_at`.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub loss_accepted_at: Position,
+    /// The entry that last gave the disk [its mark](crate::Disk::suspect_since), even if that has been acknowledged.
+    #[serde(default, with = "paddock_types::added")]
+    pub marked_at: Position,
+    /// The pending snapshot is a step of an import, which has more to write.
+    #[serde(default, with = "paddock_types::added")]
+    pub(crate) import_goes_on: bool,
 }
 
 /// See `Command::Recover`.

@@ -28,6 +28,7 @@ mod owners;
 mod removal;
 mod tables;
 
+pub use apply::suspicions::BINDING_MARKS;
 pub use apply::{Change, commands};
 pub use bounds::Bound;
 pub use catalogue::Catalogue;

@@ -124,6 +124,11 @@ pub enum OpenError {
         "disk {name} is a mirror's standby, and admits no guest; see `paddock mirror promote` and `rehearse`"
     )]
     Standby { name: String },
+    #[error(
+        "{name} may have lost data, and admits no new client until an admin runs \
+         `paddock disk acknowledge-loss {disk}`; to check it first, export it or clone it"
+    )]
+    MayHaveLostData { name: String, disk: String },
 }
 
 impl OpenError {
@@ -131,7 +136,9 @@ impl OpenError {
     pub fn may_come_of_an_old_view(&self) -> bool {
         match self {
             Self::NotFound { .. } | Self::NotAttachedHere { .. } | Self::NotTrusted { .. } => true,
-            Self::Revoked { name, .. } | Self::TooManyKeys { name, .. } => name.contains('@'),
+            Self::Revoked { name, .. }
+            | Self::TooManyKeys { name, .. }
+            | Self::MayHaveLostData { name, .. } => name.contains('@'),
             _ => false,
         }
     }

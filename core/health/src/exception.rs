@@ -72,7 +72,7 @@ codes! {
     StandIns = "STAND_INS", Degraded, "nothing; they end once the absent or reserved nodes are back, or after paddock maintenance end";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
     BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
-    DisksNeedChecking = "DISKS_NEED_CHECKING", Warning, "check their file systems, or restore them; then paddock disk acknowledge-loss NAME";
+    DisksNeedChecking = "DISKS_NEED_CHECKING", Warning, "check or restore them; they admit no new client until paddock disk acknowledge-loss NAME";
     DrivesSetAside = "DRIVES_SET_ASIDE", Warning, "export their blocks if you may need them, as the runbook says; then paddock drive release DRIVE";
     OtherHistory = "OTHER_HISTORY", Warning, "stop any of them that runs as a second cluster, and check your disks and snapshots; then paddock accept-loss";
     LinksBroken = "LINKS_BROKEN", Warning, "look at the MTU, cable, switch port and firewall of those hosts; stop no other zone until then";

@@ -239,6 +239,11 @@ commands! {
         => mirrors::begin_mirror_diff(*disk, *size, *copy, *base),
     /// A runner removes one of its own snapshots, unless that is in use.
     ExpireSnapshot { disk: DiskId, name: String } => mirrors::expire_snapshot(*disk, name),
+    /// Takes a snapshot of an import's disk, which stays unfinished. Refused unless this copy has it open.
+    SnapshotImport { disk: DiskId, copy: CopyId, snapshot: String }
+        => disks::snapshot_import(*disk, *copy, snapshot),
+    /// Marks the disk that this copy has yet to finish, since the copy's source may have lost data.
+    MarkCopy { disk: DiskId, copy: CopyId } => disks::mark_copy(*disk, *copy),
 }
 
 impl Command {

@@ -85,3 +85,40 @@ fn a_diff_is_never_undone_by_a_roll_back_to_another_snapshot() {
 
     assert_eq!(cluster.disk("d1").unfinished, Some(Unfinished::Apply { copy: COPY, base }));
 }
+
+#[test]
+fn an_import_stays_unfinished_at_its_snapshots_and_is_undone_with_them() {
+    let mut cluster = Cluster::new(3, 3);
+    let gateway = cluster.hello("g1", 1);
+    cluster.command(import(COPY)).unwrap();
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+    let disk = cluster.disk("d1").id;
+    let step = |name: &str| Command::SnapshotImport { disk, copy: COPY, snapshot: name.into() };
+    cluster.command(step("monday")).unwrap();
+    assert_eq!(cluster.disk("d1").history.snapshots.len(), 1);
+    assert_eq!(cluster.disk("d1").unfinished, Some(Unfinished::Import(COPY)));
+    cluster.attach(gateway).unwrap();
+    cluster.command(step("tuesday")).unwrap();
+    assert_eq!(cluster.disk("d1").history.pending.as_deref(), Some("tuesday"));
+
+    cluster.order(cluster.step(gateway, Key::Copy(COPY), Step::End)).unwrap();
+
+    assert!(cluster.state.disk_named("d1").is_none());
+}
+
+#[test]
+fn a_diff_that_takes_no_snapshot_needs_no_room_for_one() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    for number in 0..Disk::MAX_SNAPSHOTS {
+        cluster.command(Command::Snapshot { disk, name: format!("s{number}") }).unwrap();
+    }
+    let (size, base) = (cluster.disk("d1").size, cluster.disk("d1").history.snapshots.last().map(|it| it.id));
+    cluster.connect(gateway, Key::Copy(COPY)).unwrap();
+
+    let growing = cluster.command(Command::BeginApply { disk, size: size + 512, copy: COPY, base });
+    assert!(matches!(growing, Err(Refusal::TooManySnapshots { .. })));
+    cluster.command(Command::BeginApply { disk, size, copy: COPY, base }).unwrap();
+    cluster.command(Command::FinishCopy { disk, copy: COPY, snapshot: Some("more".into()) }).unwrap_err();
+    cluster.command(Command::FinishCopy { disk, copy: COPY, snapshot: None }).unwrap();
+}

@@ -82,3 +82,41 @@ fn a_gateway_can_have_a_disk_marked_by_naming_it_only_if_that_was_taken_from_it(
 
     assert_eq!(marks, [false, true]);
 }
+
+/// Each mark keeps the disk's guest from starting.
+#[test]
+fn a_gateway_from_which_a_disk_was_taken_cannot_have_it_marked_again_and_again() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let former = cluster.hello("g1", 1);
+    cluster.open(former).unwrap();
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    let seen =
+        SignedWatermark { drive: drive("n9"), watermark: Watermark::default(), signature: Signature([0; 8]) };
+
+    let marks = [(); 2].map(|()| {
+        cluster.command(Command::AcknowledgeLoss { disk: Some(disk) }).unwrap();
+        cluster.order(Event::LateWatermarks { by: former.gateway, disk, seen: vec![seen] }).unwrap();
+        cluster.disk("d1").suspect_since.is_some()
+    });
+
+    assert_eq!(marks, [true, false]);
+}
+
+/// Its gateway would otherwise find the client on record, and take it for one that reconnects.
+#[test]
+fn a_new_client_that_was_reported_before_its_gateway_knew_of_a_mark_is_not_put_on_record() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let [former, next] = [("g1", 1), ("g2", 2)].map(|(name, session)| cluster.hello(name, session));
+    cluster.open(former).unwrap();
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    let report = cluster.step(next, vm_on(next), Step::Connect);
+    let seen =
+        SignedWatermark { drive: drive("n9"), watermark: Watermark::default(), signature: Signature([0; 8]) };
+    cluster.order(Event::LateWatermarks { by: former.gateway, disk, seen: vec![seen] }).unwrap();
+
+    _ = cluster.order(report);
+
+    assert_eq!(cluster.disk("d1").ownership.attachments().count(), 0);
+}

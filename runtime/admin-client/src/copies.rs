@@ -13,6 +13,17 @@ impl Client {
         self.send(&Request::new(Method::PUT, import_path(name, copy)).with(import))
     }
 
+    /// Requests a snapshot that leaves the disk unfinished. The response may show it as still pending.
+    pub fn snapshot_import(&self, name: &str, copy: u32, snapshot: &str) -> Result<Disk> {
+        let request = Request::new(Method::POST, import_path(name, copy) + "/snapshots");
+        self.send(&request.with(&Name { name: snapshot.to_owned() }))
+    }
+
+    /// Marks the unfinished disk of an import or a diff as one that may have lost data.
+    pub fn mark_copy(&self, name: &str, copy: u32) -> Result<()> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/copies/{copy}/loss-mark", escaped(name))))
+    }
+
     /// Lets any client open the disk.
     pub fn finish_import(&self, name: &str, copy: u32) -> Result<()> {
         self.send(&Request::new(Method::POST, import_path(name, copy) + "/finish"))

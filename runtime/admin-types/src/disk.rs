@@ -69,7 +69,7 @@ super::json! {
         /// clean. No other client can open it, and it cannot be snapshotted.
         pub unfinished: Option<Unfinished>,
         /// Blocks of the disk or its snapshots may have gone back to older data or zeroes, and no operator has
-        /// acknowledged that yet.
+        /// acknowledged that yet. Neither admits a new client meanwhile.
         #[serde(default)]
         pub may_have_lost_data: bool,
         /// Its lost blocks are being overwritten with older data.
@@ -123,6 +123,10 @@ super::json! {
         /// checksum, in any cluster.
         #[serde(default)]
         pub checksum: Option<String>,
+        /// An accepted loss may have changed its blocks. Its clones and exports get the mark `may_have_lost_data`, even
+        /// after its own disk's loss has been acknowledged.
+        #[serde(default)]
+        pub may_have_lost_data: bool,
     }
 
     /// The checksum of a snapshot's contents.

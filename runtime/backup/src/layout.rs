@@ -90,6 +90,9 @@ pub(crate) struct Manifest {
     pub(crate) objects: u64,
     pub(crate) object_bytes: usize,
     pub(crate) stored_bytes: u64,
+    /// As the header of the point's backup says, from which a restored disk gets the mark.
+    #[serde(default)]
+    pub(crate) may_have_lost_data: bool,
 }
 
 /// The disks that were taken at one moment.

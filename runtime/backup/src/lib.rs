@@ -94,6 +94,8 @@ pub struct Exported {
     /// Of the snapshot's contents. A diff derives it from its base's.
     pub checksum: Checksum,
     pub data_bytes: u64,
+    /// The backup's header has that mark.
+    pub may_have_lost_data: bool,
 }
 
 /// Whoever follows the work: an operator, or a log.

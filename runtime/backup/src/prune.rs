@@ -58,6 +58,11 @@ impl Backups<'_> {
             }
             let history = self.history(source)?;
             let Some(successors) = history.successors(chain, keep) else { continue };
+            // Points that may have lost data must not push the last sound ones out.
+            let is_marked = |point| self.manifest(source, point).is_ok_and(|it| it.may_have_lost_data);
+            if successors.iter().all(|it| is_marked(it)) && !history.points_of(chain).all(is_marked) {
+                continue;
+            }
             // The oldest are the likeliest to fail, and each try would otherwise download the newer ones first.
             for successor in successors.into_iter().rev() {
                 for point in history.lineage(successor)? {

@@ -39,6 +39,8 @@ pub struct Listed {
     /// `None` for a full backup.
     pub parent: Option<String>,
     pub condition: Condition,
+    /// The disk was marked when the point was stored, or an accepted loss had changed the snapshot.
+    pub may_have_lost_data: bool,
     pub snapshot: Option<String>,
     pub size: Option<u64>,
     pub stored_bytes: Option<u64>,
@@ -177,6 +179,7 @@ impl Listed {
                 (_, false) => Condition::Damaged,
                 (_, true) => Condition::Stored,
             },
+            may_have_lost_data: known.is_some_and(|it| it.may_have_lost_data),
             snapshot: known.map(|it| it.snapshot.clone()),
             size: known.map(|it| it.size),
             stored_bytes: known.map(|it| it.stored_bytes),

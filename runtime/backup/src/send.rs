@@ -261,6 +261,7 @@ impl Backups<'_> {
                 group: None,
                 key: self.keys.fingerprint(),
                 data_bytes: exported.data_bytes,
+                may_have_lost_data: exported.may_have_lost_data,
                 objects,
                 object_bytes,
                 stored_bytes,

@@ -7,6 +7,7 @@
 //! damaged, cut short or pieced together is recognised.
 //!
 //! A full backup ends with its magic line again. Otherwise damage to the first would make it pass for a raw image.
+//! A guest can fill its disk with the bytes of a backup, so no backup is written with the length of a disk: whole sectors.
 
 mod checksum;
 mod merge;
@@ -30,7 +31,18 @@ pub const FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 4\n";
 /// Up to release 0.3.0, a full backup had no [`Settings`].
 pub const BARE_FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 3\n";
 const DIFF_MAGIC: &[u8; MAGIC_BYTES] = b"paddock diff 3\n";
+/// Releases up to 0.4.0 would drop the mark of a disk that may have lost data. These make them refuse such a backup.
+pub const MARKED_FULL_MAGIC: &[u8; MAGIC_BYTES] = b"paddock full 5\n";
+const MARKED_DIFF_MAGIC: &[u8; MAGIC_BYTES] = b"paddock diff 5\n";
 const MAGIC_BYTES: usize = 15;
+/// A record's length and checksum.
+const FRAME_BYTES: usize = 16;
+const SECTOR_BYTES: u64 = 512;
+
+/// Whether a file of this length could be the raw image of a disk.
+pub fn is_whole_sectors(length: u64) -> bool {
+    length.is_multiple_of(SECTOR_BYTES)
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -75,6 +87,8 @@ pub struct Diff {
     pub size: u64,
     pub check: Check,
     pub checksum: Checksum,
+    /// Of the snapshot `to`.
+    pub may_have_lost_data: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +100,7 @@ pub struct Full {
     pub size: u64,
     /// `None` if the release that made the backup kept none.
     pub settings: Option<Settings>,
+    pub may_have_lost_data: bool,
 }
 
 /// How much of the snapshot `from` a diff's checksum covers. The checksum proves that a diff is applied to
@@ -112,11 +127,20 @@ impl Header {
         }
     }
 
+    /// Whether the disk that the backup restores must be marked.
+    pub fn may_have_lost_data(&self) -> bool {
+        let (Self::Diff(Diff { may_have_lost_data, .. }) | Self::Full(Full { may_have_lost_data, .. })) =
+            self;
+        *may_have_lost_data
+    }
+
     /// What comes before the records, and what comes after them.
     fn magic(&self) -> (&'static [u8], &'static [u8]) {
-        match self {
-            Self::Diff(_) => (DIFF_MAGIC, &[]),
-            Self::Full(_) => (FULL_MAGIC, FULL_MAGIC),
+        match (self, self.may_have_lost_data()) {
+            (Self::Diff(_), false) => (DIFF_MAGIC, &[]),
+            (Self::Diff(_), true) => (MARKED_DIFF_MAGIC, &[]),
+            (Self::Full(_), false) => (FULL_MAGIC, FULL_MAGIC),
+            (Self::Full(_), true) => (MARKED_FULL_MAGIC, MARKED_FULL_MAGIC),
         }
     }
 
@@ -179,13 +203,14 @@ pub struct Writer<W> {
     trailer: &'static [u8],
     body: Vec<u8>,
     checksum: u64,
+    written: u64,
 }
 
 impl<W: Write> Writer<W> {
     pub fn new(mut file: W, header: Header) -> io::Result<Self> {
         let (magic, trailer) = header.magic();
         file.write_all(magic)?;
-        let mut writer = Self { file, trailer, body: Vec::new(), checksum: 0 };
+        let mut writer = Self { file, trailer, body: Vec::new(), checksum: 0, written: magic.len() as u64 };
         writer.push(&match header {
             Header::Diff(diff) => Record::Diff(diff),
             Header::Full(full) => Record::Full(full),
@@ -194,17 +219,31 @@ impl<W: Write> Writer<W> {
     }
 
     pub fn push(&mut self, record: &Record) -> io::Result<()> {
+        self.encode(record);
+        self.write_body()
+    }
+
+    fn encode(&mut self, record: &Record) {
         self.body.clear();
         postcard::to_io(record, &mut self.body).expect("records are plain data");
+    }
+
+    fn write_body(&mut self) -> io::Result<()> {
         self.file.write_all(&(self.body.len() as u64).to_le_bytes())?;
         self.checksum = xxh3_64_with_seed(&self.body, self.checksum);
         self.file.write_all(&self.checksum.to_le_bytes())?;
+        self.written += (FRAME_BYTES + self.body.len()) as u64;
         self.file.write_all(&self.body)
     }
 
     /// Without this, no reader accepts the backup.
     pub fn finish(mut self) -> io::Result<()> {
-        self.push(&Record::End)?;
+        self.encode(&Record::End);
+        if is_whole_sectors(self.written + (FRAME_BYTES + self.body.len() + self.trailer.len()) as u64) {
+            // The readers of all releases ignore what follows a record in its body.
+            self.body.push(0);
+        }
+        self.write_body()?;
         self.file.write_all(self.trailer)?;
         self.file.flush()
     }
@@ -232,21 +271,24 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(mut file: R) -> Result<Self, DiffError> {
         let (magic, mut body) = (read_array(&mut file)?, Vec::new());
-        if ![DIFF_MAGIC, FULL_MAGIC, BARE_FULL_MAGIC].contains(&&magic) {
+        if ![DIFF_MAGIC, MARKED_DIFF_MAGIC, FULL_MAGIC, MARKED_FULL_MAGIC, BARE_FULL_MAGIC].contains(&&magic)
+        {
             return Err(DiffError::Foreign);
         }
         let checksum = read_record(&mut file, &mut body, 0)?;
-        // A header from before pools ends before its last field, which then reads as `None`. Any other ignores this byte.
-        body.push(0);
-        let (header, trailer): (_, &[u8]) = match (&magic, postcard::from_bytes(&body)) {
-            (DIFF_MAGIC, Ok(Record::Diff(diff))) => (Header::Diff(diff), &[]),
-            (FULL_MAGIC, Ok(Record::Full(full))) => (Header::Full(full), FULL_MAGIC),
-            (BARE_FULL_MAGIC, Ok(Record::BareFull { source, snapshot, size })) => {
-                (Header::Full(Full { source, snapshot, size, settings: None }), BARE_FULL_MAGIC)
+        // An earlier release's header ends before the pool or the mark, which then read as `None` and `false`.
+        body.extend([0; 2]);
+        let (header, bare_magic) = match postcard::from_bytes(&body) {
+            Ok(Record::Diff(diff)) => (Header::Diff(diff), None),
+            Ok(Record::Full(full)) => (Header::Full(full), None),
+            Ok(Record::BareFull { source, snapshot, size }) => {
+                let full = Full { source, snapshot, size, settings: None, may_have_lost_data: false };
+                (Header::Full(full), Some(&BARE_FULL_MAGIC[..]))
             }
             _ => return Err(DiffError::Damaged),
         };
-        if !header.has_plain_names() {
+        let (expected, trailer) = bare_magic.map_or(header.magic(), |it| (it, it));
+        if magic != expected || !header.has_plain_names() {
             return Err(DiffError::Damaged);
         }
         Ok(Self { file, header, trailer, body, checksum, reached: 0 })
@@ -303,8 +345,26 @@ mod tests {
 
     fn write(to: &str, changes: &[Record]) -> Vec<u8> {
         let (source, from, checksum) = ("vm".into(), "monday".into(), Checksum::default());
-        let diff = Diff { source, from, to: to.into(), size: SIZE, check: Check::Whole, checksum };
+        let diff = Diff {
+            source,
+            from,
+            to: to.into(),
+            size: SIZE,
+            check: Check::Whole,
+            checksum,
+            may_have_lost_data: false,
+        };
         write_with(Header::Diff(diff), changes)
+    }
+
+    fn full(may_have_lost_data: bool) -> Header {
+        Header::Full(Full {
+            source: "vm".into(),
+            snapshot: None,
+            size: SIZE,
+            settings: None,
+            may_have_lost_data,
+        })
     }
 
     fn write_with(header: Header, changes: &[Record]) -> Vec<u8> {
@@ -336,6 +396,17 @@ mod tests {
     }
 
     #[test]
+    fn no_backup_has_the_length_of_a_raw_image() {
+        for length in 1..=1024 {
+            let Header::Full(full) = full(false) else { unreachable!() };
+            let header = Header::Full(Full { size: length as u64, ..full });
+            let file = write_with(header, &[Record::Data { offset: 0, data: &vec![1; length] }]);
+            assert!(!is_whole_sectors(file.len() as u64), "{length} bytes of data");
+            check(&file).unwrap();
+        }
+    }
+
+    #[test]
     fn a_diff_with_more_bytes_after_its_end_is_refused() {
         let first = write("tuesday", &[]);
         for rest in [vec![0], write("wednesday", &[])] {
@@ -362,8 +433,8 @@ mod tests {
     #[test]
     fn a_backup_that_is_cut_or_damaged_at_any_byte_is_refused() {
         let changes = [Record::Data { offset: 4096, data: &[1; 4096] }];
-        let full = Header::Full(Full { source: "vm".into(), snapshot: None, size: SIZE, settings: None });
-        for mut file in [write("tuesday", &changes), write_with(full, &changes)] {
+        let [plain, marked] = [false, true].map(|mark| write_with(full(mark), &changes));
+        for mut file in [write("tuesday", &changes), plain, marked] {
             check(&file).unwrap();
             for at in 0..file.len() {
                 assert!(check(&file[..at]).is_err(), "cut at byte {at}");

@@ -32,7 +32,8 @@ struct Layer<R> {
 }
 
 impl<R: Read> Merge<R> {
-    /// Each backup may come with the checksum that its snapshot must have. The result names no snapshot.
+    /// Each backup may come with the checksum that its snapshot must have. The result names no snapshot, and has
+    /// the last one's mark.
     pub fn new(chain: Vec<(Reader<R>, Option<Checksum>)>) -> Result<Self, DiffError> {
         let Some(Header::Full(mut full)) = chain.first().map(|(reader, _)| reader.header().clone()) else {
             return Err(DiffError::NoChain);
@@ -40,7 +41,7 @@ impl<R: Read> Merge<R> {
         for (reader, _) in &chain[1..] {
             match reader.header() {
                 Header::Diff(diff) if diff.check == Check::Whole && diff.size >= full.size => {
-                    full.size = diff.size
+                    (full.size, full.may_have_lost_data) = (diff.size, diff.may_have_lost_data)
                 }
                 _ => return Err(DiffError::NoChain),
             }
@@ -194,8 +195,15 @@ mod tests {
             image.resize(image.len() + growth, 0);
             let size = image.len() as u64;
             let header = match night {
-                0 => Header::Full(Full { source, snapshot: None, size, settings: None }),
+                0 => Header::Full(Full {
+                    source,
+                    snapshot: None,
+                    size,
+                    settings: None,
+                    may_have_lost_data: false,
+                }),
                 _ => Header::Diff(Diff {
+                    may_have_lost_data: false,
                     source,
                     from: "a".into(),
                     to: "b".into(),

@@ -2,25 +2,25 @@
 
 use std::io::BufRead;
 
-use paddock_admin_types::{
-    Kind, ListedSnapshot, NewDiff, Problem, Removal, Snapshot, SnapshotFilter, SnapshotsFate,
-};
+use paddock_admin_types::{Kind, ListedSnapshot, NewDiff, Problem, Snapshot, SnapshotFilter};
 use paddock_diff::Record;
 use paddock_diff::rbd::{self, Heading};
 use paddock_nbd_client as nbd;
 
 use super::files::Input;
 use super::restore::Imported;
-use super::{Copier, check_still_open, data_bytes, in_sectors, interrupt, nbd_error, runs};
+use super::{Copier, data_bytes, in_sectors, interrupt, nbd_error, runs};
+use crate::commands::snapshots::{SnapshotName, await_snapshot};
 use crate::context::Outcome;
 
 impl Copier<'_> {
-    /// For an `export-diff` without a first snapshot.
+    /// For an `export-diff` without a first snapshot. `check_length` is called once the whole input has been read.
     pub(super) fn import_rbd_diff(
         &self,
         input: &Input,
         mut file: impl BufRead,
         name: &str,
+        check_length: impl FnOnce() -> Outcome,
     ) -> Outcome<Imported> {
         let heading = Heading::read(&mut file).map_err(bad_export)?;
         if let Some(from) = &heading.from {
@@ -29,56 +29,50 @@ impl Copier<'_> {
                 "import an export of that snapshot, and then run paddock disk apply FILE {name}"
             )));
         }
-        self.fill_from_rbd(name, &heading, &mut file, |file| check_end(input, file))
+        let imported = self.fill_new_disk(name, &self.new_image(heading.size), |disk, _| {
+            let bytes = self.write_rbd(name, disk, &heading, &mut file)?;
+            check_end(input, &mut file).and_then(|()| check_length())?;
+            self.finish_rbd(name, disk, &heading).map(|()| bytes)
+        })?;
+        Ok(Imported { is_verified: false, ..imported })
     }
 
-    /// For an image with its snapshots. The cluster takes the disk for finished at each of them, so it gets its name last.
+    /// The same for an image with its snapshots. The disk stays unfinished from the first of them to the end.
     pub(super) fn import_rbd_image(
         &self,
         input: &Input,
         mut file: impl BufRead,
         name: &str,
+        check_length: impl FnOnce() -> Outcome,
     ) -> Outcome<Imported> {
-        if !paddock_types::is_plain_name(name) || self.admin.disk(name).is_ok() {
-            return Err(Problem::new(
-                Kind::Conflict,
-                "name_taken",
-                format!("a new disk cannot be called {name}"),
-            )
-            .because("a disk has that name, or it is no valid name"));
-        }
         let diffs = rbd::read_image_start(&mut file).map_err(bad_export)?;
-        let first = Heading::read(&mut file).map_err(bad_export)?;
-        if first.from.is_some() {
+        let mut heading = Heading::read(&mut file).map_err(bad_export)?;
+        if heading.from.is_some() {
             return Err(bad_export(rbd::Error::Damaged));
         }
-        let partial = format!("{name:.100}.partial-{:08x}", self.id.0);
-        let mut imported = self.fill_from_rbd(&partial, &first, &mut file, |_| Ok(()))?;
-        let exact = format!("{partial}:{}", imported.id);
-        let finish = || {
-            let mut last = first.to;
+        let imported = self.fill_new_disk(name, &self.new_image(heading.size), |disk, listed| {
+            let mut bytes = self.write_rbd(name, disk, &heading, &mut file)?;
             for _ in 1..diffs {
-                let heading = Heading::read(&mut file).map_err(bad_export)?;
-                let from = heading.from.as_deref().filter(|_| heading.from == last);
+                let next = Heading::read(&mut file).map_err(bad_export)?;
+                let from = next.from.as_deref().filter(|_| next.from == heading.to);
                 let from = from.ok_or_else(|| bad_export(rbd::Error::Damaged))?;
-                let (held, base) = self.hold_base_of(&partial, from, &heading)?;
-                imported.bytes +=
-                    self.change_by_rbd(&partial, held, base.id, &heading, &mut file, |_| Ok(()))?;
-                last = heading.to;
+                check_has_not_shrunk(&next, from, in_sectors(heading.size))?;
+                let taken = SnapshotName { disk: name.to_owned(), snapshot: from.to_owned() };
+                await_snapshot(self.admin, self.admin.snapshot_import(name, self.id.0, from)?, &taken)?;
+                if in_sectors(next.size) > disk.export().size {
+                    self.admin.grow_disk(&listed.exact_name(), in_sectors(next.size))?;
+                    *disk = self.reopen(name, disk)?;
+                }
+                bytes += self.write_rbd(name, disk, &next, &mut file)?;
+                heading = next;
             }
-            if last.is_some() {
+            if heading.to.is_some() {
                 return Err(bad_export(rbd::Error::Damaged));
             }
-            check_end(input, &mut file)?;
-            self.await_unused(&exact, "import it again")?;
-            self.admin.rename_disk(&exact, name).map(drop)
-        };
-        if let Err(problem) = { finish }() {
-            let removal = Removal { force: true, purge: true, snapshots: Some(SnapshotsFate::Remove) };
-            _ = self.admin.remove_disk_with(&exact, removal);
-            return Err(problem);
-        }
-        Ok(imported)
+            check_end(input, &mut file).and_then(|()| check_length())?;
+            self.finish_rbd(name, disk, &heading).map(|()| bytes)
+        })?;
+        Ok(Imported { is_verified: false, ..imported })
     }
 
     /// Returns the bytes of data that it copied.
@@ -96,7 +90,9 @@ impl Copier<'_> {
                 "give rbd export-diff the option --from-snap, or make a new disk with paddock disk import",
             ));
         };
-        let (held, base) = self.hold_base_of(name, from, &heading)?;
+        let mut held = self.hold(name)?;
+        let (base, _) = self.unchanged_base(name, &mut held, ("the image", from), heading.to.as_deref())?;
+        check_has_not_shrunk(&heading, from, base.size)?;
         // The file shows no difference between an image that has grown and a larger one.
         if in_sectors(heading.size) > held.export().size {
             let size = in_sectors(heading.size);
@@ -112,7 +108,12 @@ impl Copier<'_> {
             self.check_fits_no_other(name, &base, &heading)?;
         }
         input.catch_signals()?;
-        self.change_by_rbd(name, held, base.id, &heading, &mut file, |file| check_end(input, file))
+        let new = NewDiff { size: in_sectors(heading.size), base: Some(base.id), for_standby: false };
+        self.while_applying(name, &new, || {
+            let bytes = self.write_rbd(name, &mut held, &heading, &mut file)?;
+            check_end(input, &mut file)?;
+            self.finish_rbd(name, &mut held, &heading).map(|()| bytes)
+        })
     }
 
     /// A diff names only its first snapshot and its size. If another disk has those too, nothing shows which one is meant.
@@ -129,61 +130,13 @@ impl Copier<'_> {
             )))
     }
 
-    /// Opens the disk, and returns its snapshot `from` too.
-    fn hold_base_of(&self, name: &str, from: &str, heading: &Heading) -> Outcome<(nbd::Client, Snapshot)> {
-        let mut held = self.hold(name)?;
-        let (base, _) = self.unchanged_base(name, &mut held, ("the image", from), heading.to.as_deref())?;
-        if in_sectors(heading.size) < base.size {
-            let message = format!("the image has shrunk since {from}, and a disk cannot");
-            return Err(Problem::new(Kind::Conflict, "wrong_size", message)
-                .next("import it anew, from an rbd export-diff without --from-snap"));
-        }
-        Ok((held, base))
-    }
-
-    /// `check_rest` is called between the last change and finishing the disk.
-    fn fill_from_rbd<R: BufRead>(
-        &self,
-        name: &str,
-        heading: &Heading,
-        file: &mut R,
-        check_rest: impl FnOnce(&mut R) -> Outcome,
-    ) -> Outcome<Imported> {
-        let new = self.new_image(heading.size);
-        let filled =
-            self.fill_new_disk(name, &new, |disk, _| self.write_rbd(name, disk, heading, file, check_rest));
-        filled.map(|imported| Imported { is_verified: false, ..imported })
-    }
-
-    fn change_by_rbd<R: BufRead>(
-        &self,
-        name: &str,
-        mut held: nbd::Client,
-        base: u64,
-        heading: &Heading,
-        file: &mut R,
-        check_rest: impl FnOnce(&mut R) -> Outcome,
-    ) -> Outcome<u64> {
-        self.while_applying(
-            name,
-            &NewDiff { size: in_sectors(heading.size), base: Some(base), for_standby: false },
-            || {
-                // A connection keeps the size that it was opened with, and the disk may have grown.
-                let mut disk = self.open(name)?;
-                check_still_open(&mut held)?;
-                self.write_rbd(name, &mut disk, heading, file, check_rest)
-            },
-        )
-    }
-
-    /// Writes the changes, and finishes the disk.
-    fn write_rbd<R: BufRead>(
+    /// Writes the changes of one diff, and returns their bytes of data.
+    fn write_rbd(
         &self,
         name: &str,
         disk: &mut nbd::Client,
         heading: &Heading,
-        file: &mut R,
-        check_rest: impl FnOnce(&mut R) -> Outcome,
+        file: &mut impl BufRead,
     ) -> Outcome<u64> {
         let (mut writer, bar) = (disk.bulk_writer(), self.progress(format!("writing {name}")));
         let (mut bytes, mut reached, mut is_blank) = (0, 0, heading.from.is_none());
@@ -212,15 +165,26 @@ impl Copier<'_> {
             .map_err(nbd_error)
         };
         heading.read_changes(file, write).map_err(bad_export)??;
-        writer.finish().map_err(nbd_error)?;
-        check_rest(file)?;
+        writer.finish().map_err(nbd_error).map(|()| bytes)
+    }
+
+    fn finish_rbd(&self, name: &str, disk: &mut nbd::Client, heading: &Heading) -> Outcome {
         interrupt::check()?;
         match &heading.to {
-            Some(snapshot) => self.finish_with_snapshot(name, snapshot, disk, None)?,
-            None => self.admin.finish_import(name, self.id.0)?,
+            Some(snapshot) => self.finish_with_snapshot(name, snapshot, disk, None),
+            None => self.admin.finish_import(name, self.id.0),
         }
-        Ok(bytes)
     }
+}
+
+/// The snapshot `from` has `size` bytes.
+fn check_has_not_shrunk(heading: &Heading, from: &str, size: u64) -> Outcome {
+    if in_sectors(heading.size) < size {
+        let message = format!("the image has shrunk since {from}, and a disk cannot");
+        return Err(Problem::new(Kind::Conflict, "wrong_size", message)
+            .next("import it anew, from an rbd export-diff without --from-snap"));
+    }
+    Ok(())
 }
 
 fn check_end(input: &Input, file: &mut impl BufRead) -> Outcome {

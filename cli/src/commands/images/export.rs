@@ -39,6 +39,11 @@ pub(crate) struct ExportOptions {
     /// Write a raw image to a pipe too, or a file whose name promises another format
     #[arg(long)]
     pub(super) raw: bool,
+    // Off by default, because whoever gets the image would take it for a sound one. It lets other programs check the disk.
+    // Use it for that. See journal/binding-marks.md.
+    /// Write a raw image of a disk that may have lost data, although only a backup or a diff can carry that mark
+    #[arg(long)]
+    unmarked: bool,
 }
 
 /// The two snapshots of a diff.
@@ -74,6 +79,16 @@ impl Copier<'_> {
                 (self.open(name)?, self.admin.disk(name)?, None)
             }
         };
+        let is_marked = may_have_lost_data(&disk, snapshot.as_ref());
+        if is_marked && !options.unmarked && (options.raw || !output.is_pipe()) {
+            return Err(Problem::new(
+                Kind::Unsafe,
+                "may_have_lost_data",
+                format!("{name} may have lost data"),
+            )
+            .because("a raw image cannot carry that mark, and would pass for a sound one")
+            .next("export it to a pipe as a full backup, which can; or add --unmarked"));
+        }
         let (mut checksum, failed) = (Checksum::default(), file_error(output.path));
         let bytes = if !output.is_pipe() {
             output.file.set_len(source.export().size).map_err(failed)?;
@@ -84,9 +99,9 @@ impl Copier<'_> {
         } else if options.raw {
             self.write_dense_image(name, &mut source, &mut checksum, output)?
         } else {
-            let snapshot = snapshot.as_ref().map(|it| it.name.clone());
+            let header = full_header(&disk, snapshot.as_ref(), source.export().size, is_marked);
             let pipe = BufWriter::with_capacity(BUFFER_BYTES, &output.file);
-            self.write_full(name, &mut source, (&disk, snapshot), &mut checksum, (pipe, output.path))?
+            self.write_full(name, &mut source, header, &mut checksum, (pipe, output.path))?
         };
         if let Some(snapshot) = &snapshot {
             self.note_checksum(&disk.name, snapshot, checksum);
@@ -98,13 +113,12 @@ impl Copier<'_> {
         &self,
         name: &str,
         source: &mut nbd::Client,
-        (disk, snapshot): (&Disk, Option<String>),
+        header: Full,
         checksum: &mut Checksum,
         (output, path): (impl Write, &Path),
     ) -> Outcome<u64> {
-        let (size, settings, failed) = (source.export().size, Some(settings_of(disk)), file_error(path));
-        let header = Header::Full(Full { source: disk.name.clone(), snapshot, size, settings });
-        let mut backup = Writer::new(output, header).map_err(failed)?;
+        let failed = file_error(path);
+        let mut backup = Writer::new(output, Header::Full(header)).map_err(failed)?;
         let bytes = self.copy_data(name, source, checksum, |run| match run {
             Record::Zeroes { .. } => Ok(()),
             _ => backup.push(run).map_err(failed),
@@ -178,6 +192,7 @@ impl Copier<'_> {
             size: to.size,
             check: Check::Whole,
             checksum: self.checksum_of(&disk.name, from, &mut base)?,
+            may_have_lost_data: may_have_lost_data(&disk, Some(to)),
         };
         Ok(OpenDiff { name, source, base, from: from.clone(), to: to.clone(), header })
     }
@@ -241,4 +256,20 @@ impl Copier<'_> {
     fn open_existing(&self, name: &SnapshotName) -> Outcome<nbd::Client> {
         self.open(&name.to_string()).map_err(|refusal| self.admin.disk(&name.disk).err().unwrap_or(refusal))
     }
+}
+
+/// Whether a copy of the disk, or of this snapshot of it, must carry the mark. The disk must have been looked up after the
+/// export was opened, since an accepted loss cuts off only those who have it open.
+pub(super) fn may_have_lost_data(disk: &Disk, snapshot: Option<&Snapshot>) -> bool {
+    disk.may_have_lost_data || snapshot.is_some_and(|it| it.may_have_lost_data)
+}
+
+pub(super) fn full_header(
+    disk: &Disk,
+    snapshot: Option<&Snapshot>,
+    size: u64,
+    may_have_lost_data: bool,
+) -> Full {
+    let (snapshot, settings) = (snapshot.map(|it| it.name.clone()), Some(settings_of(disk)));
+    Full { source: disk.name.clone(), snapshot, size, settings, may_have_lost_data }
 }

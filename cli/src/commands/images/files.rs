@@ -1,5 +1,6 @@
 //! The file or pipe that a copy reads or writes.
 
+use std::cell::Cell;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufReader, IsTerminal, Read, Seek, SeekFrom};
@@ -31,6 +32,7 @@ pub(super) struct Input<'a> {
     /// `None` for a pipe, which can be read only once, from start to end.
     pub length: Option<u64>,
     version: (u64, SystemTime),
+    bytes_read: Cell<u64>,
 }
 
 pub(super) struct Output<'a> {
@@ -89,11 +91,30 @@ impl FileName {
             _ => None,
         };
         widen(&file);
-        Ok(Input { path, version: version_of(&file).map_err(file_error(path))?, file, length })
+        Ok(Input {
+            path,
+            version: version_of(&file).map_err(file_error(path))?,
+            file,
+            length,
+            bytes_read: Cell::new(0),
+        })
+    }
+}
+
+impl Read for &Input<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = (&self.file).read(buffer)?;
+        self.bytes_read.set(self.bytes_read.get() + bytes as u64);
+        Ok(bytes)
     }
 }
 
 impl Input<'_> {
+    /// A pipe's length is known only once it has been read to its end.
+    pub(super) fn length_so_far(&self) -> u64 {
+        self.length.unwrap_or(self.bytes_read.get())
+    }
+
     /// A copy that waits for a pipe would not notice a signal that is caught. It is left to end at once, and the cluster
     /// then undoes it.
     pub(super) fn catch_signals(&self) -> Outcome {
@@ -112,7 +133,7 @@ impl Input<'_> {
     /// Reads the first bytes, or all if there are fewer. The file's position is then behind them.
     pub(super) fn read_head(&self, bytes: usize) -> Outcome<Vec<u8>> {
         let mut head = Vec::new();
-        (&self.file).take(bytes as u64).read_to_end(&mut head).map_err(file_error(self.path))?;
+        self.take(bytes as u64).read_to_end(&mut head).map_err(file_error(self.path))?;
         Ok(head)
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use paddock_diff::{BARE_FULL_MAGIC, FULL_MAGIC, rbd};
+use paddock_diff::{BARE_FULL_MAGIC, FULL_MAGIC, MARKED_FULL_MAGIC, rbd};
 
 use self::Format::{Archive, Compressed, Diff, Full, Image, Other, RbdDiff, RbdImage};
 use self::Place::{At, BeforeEnd};
@@ -81,6 +81,7 @@ const SIGNATURES: &[(Format, Place, &[u8])] = &[
     (Other("a web page"), At(0), b"<HTML"),
     (Other("a web page"), At(0), b"<html"),
     (Full, BeforeEnd(FULL_MAGIC.len()), FULL_MAGIC),
+    (Full, BeforeEnd(MARKED_FULL_MAGIC.len()), MARKED_FULL_MAGIC),
     (Full, BeforeEnd(BARE_FULL_MAGIC.len()), BARE_FULL_MAGIC),
 ];
 

@@ -9,7 +9,7 @@ use paddock_backup::{Cluster, Exported};
 use paddock_diff::{Changes, Checksum, DiffError, Header, Record};
 use paddock_membership::CopyId;
 
-use super::export::ExportOptions;
+use super::export::{ExportOptions, full_header, may_have_lost_data};
 use super::{Copier, snapshot_of};
 use crate::commands::labels::NewLabels;
 use crate::commands::snapshots::SnapshotName;
@@ -73,15 +73,16 @@ impl Cluster for Disks {
         let open = || {
             let (source, listed) = copier.open_snapshot(&name, &options)?;
             let same = snapshot_of(&listed, &snapshot.name).filter(|it| it.id == snapshot.id).cloned();
-            Ok::<_, Problem>((source, same.ok_or_else(|| replaced(snapshot))?))
+            let is_marked = may_have_lost_data(&listed, same.as_ref());
+            Ok::<_, Problem>((source, same.ok_or_else(|| replaced(snapshot))?, is_marked))
         };
         let Some((base, base_checksum)) = base else {
-            let ((mut source, listed), mut checksum) = (open()?, Checksum::default());
-            let header = (disk, Some(snapshot.name.clone()));
+            let ((mut source, listed, may_have_lost_data), mut checksum) = (open()?, Checksum::default());
+            let header = full_header(disk, Some(snapshot), source.export().size, may_have_lost_data);
             let data_bytes =
                 copier.write_full(&name.to_string(), &mut source, header, &mut checksum, output)?;
             copier.note_checksum(&name.disk, &listed, checksum);
-            return Ok(Exported { checksum, data_bytes });
+            return Ok(Exported { checksum, data_bytes, may_have_lost_data });
         };
         let diff = copier.open_diff(name.clone(), &base.name, &options)?;
         if diff.to.id != snapshot.id {
@@ -90,15 +91,17 @@ impl Cluster for Disks {
         if diff.from.id != base.id || base_checksum.is_some_and(|it| it != diff.header.checksum) {
             return Err(replaced(base));
         }
+        let may_have_lost_data = diff.header.may_have_lost_data;
         let (data_bytes, derived) = copier.write_changes(diff, true, output)?;
-        let read =
-            || open().and_then(|(mut source, listed)| copier.checksum_of(&disk.name, &listed, &mut source));
-        Ok(Exported { checksum: derived.map_or_else(read, Ok)?, data_bytes })
+        let read = || {
+            open().and_then(|(mut source, listed, _)| copier.checksum_of(&disk.name, &listed, &mut source))
+        };
+        Ok(Exported { checksum: derived.map_or_else(read, Ok)?, data_bytes, may_have_lost_data })
     }
 
     fn import(&self, name: &str, backup: &mut dyn Changes, mark: Option<MirrorMark>) -> Outcome<u64> {
         let mut backup = FromStore { backup, failure: None };
-        let imported = Copier { mark, ..self.copier() }.import_backup(&mut backup, name, None);
+        let imported = Copier { mark, ..self.copier() }.import_backup(&mut backup, name, None, || Ok(()));
         imported.map(|it| it.id).map_err(|problem| backup.failure.unwrap_or(problem))
     }
 

@@ -10,6 +10,7 @@ use std::slice;
 
 use paddock_admin_types::{Disk, Kind, NewDiff, NewImport, Problem, Snapshot};
 use paddock_diff::{Changes, Check, Checksum, Diff, DiffError, Header, Reader, Record, Writer, rbd};
+use paddock_membership::Refusal;
 use paddock_nbd_client::{self as nbd, BULK_REQUEST_BYTES, Map, Uri};
 use paddock_types::BLOCK_BYTES;
 use ring::digest::{Context, SHA256};
@@ -26,6 +27,7 @@ use crate::commands::snapshots::{SnapshotName, await_snapshot};
 use crate::context::{Outcome, Progress, progress_bar, spinner};
 
 const HASHED_AT_ONCE: u32 = 1 << 20;
+const MAX_SNAPSHOTS: usize = paddock_membership::Disk::MAX_SNAPSHOTS;
 
 /// What a backup has written to its disk.
 #[derive(Default)]
@@ -53,18 +55,31 @@ pub(super) struct Imported {
 
 impl Copier<'_> {
     pub(super) fn import(&self, input: &Input, name: &str, wanted: &ImportOptions) -> Outcome<Imported> {
-        let &ImportOptions { raw: is_raw, size, sha256 } = wanted;
+        let &ImportOptions { raw: is_raw, backup: is_backup, size, sha256 } = wanted;
         let (failed, head) = (file_error(input.path), input.read_head(SIGNATURE_BYTES)?);
         let mut tail = vec![0; input.length.map_or(0, |_| head.len())];
         input
             .file
             .read_exact_at(&mut tail, input.length.unwrap_or(0).saturating_sub(head.len() as u64))
             .map_err(failed)?;
-        let stream = BufReader::new(head.as_slice().chain(&input.file));
-        match Format::of(&head, &tail).filter(|_| !is_raw) {
+        let stream = BufReader::new(head.as_slice().chain(input));
+        // A backup chooses its disk's size and settings, and a guest can fill its disk with the bytes of one.
+        let check_is_no_image = || {
+            if is_backup || !paddock_diff::is_whole_sectors(input.length_so_far()) {
+                return Ok(());
+            }
+            Err(may_be_image(input))
+        };
+        let format = Format::of(&head, &tail).filter(|_| !is_raw);
+        let is_self_describing = matches!(format, Some(Format::Full | Format::RbdDiff | Format::RbdImage));
+        if is_self_describing && input.length.is_some() {
+            check_is_no_image()?;
+        }
+        match format {
             _ if head.is_empty() => {
                 Err(Problem::new(Kind::Invalid, "file", format!("{} is empty", input.path.display())))
             }
+            None if is_backup => Err(bad_backup(DiffError::Foreign)),
             None => {
                 if !is_raw {
                     check_before_copying(input, &head, size)?;
@@ -81,17 +96,21 @@ impl Copier<'_> {
             Some(Format::RbdDiff | Format::RbdImage) if sha256.is_some() && input.length.is_none() => {
                 Err(Problem::new(Kind::Invalid, "file", "--sha256 needs an export of rbd in a file"))
             }
-            Some(Format::RbdDiff | Format::RbdImage) if size.is_some() => {
-                Err(Problem::new(Kind::Invalid, "wrong_size", "this export of rbd states its own size")
-                    .next("leave out --size; for a larger disk, run paddock disk grow afterwards"))
-            }
+            Some(Format::RbdDiff | Format::RbdImage) if size.is_some() => Err(Problem::new(
+                Kind::Invalid,
+                "wrong_size",
+                "this export of rbd states its own size",
+            )
+            .next(
+                "leave out --size, and run paddock disk grow afterwards; if this is a raw image, add --raw",
+            )),
             Some(format @ (Format::RbdDiff | Format::RbdImage)) => {
                 self.check_file(input, sha256)?;
                 input.catch_signals()?;
                 let imported = if format == Format::RbdDiff {
-                    self.import_rbd_diff(input, stream, name)?
+                    self.import_rbd_diff(input, stream, name, check_is_no_image)?
                 } else {
-                    self.import_rbd_image(input, stream, name)?
+                    self.import_rbd_image(input, stream, name, check_is_no_image)?
                 };
                 Ok(Imported { is_verified: sha256.is_some(), ..imported })
             }
@@ -99,7 +118,7 @@ impl Copier<'_> {
                 self.check_file(input, sha256)?;
                 let mut backup = Reader::new(stream).map_err(bad_backup)?;
                 input.catch_signals()?;
-                self.import_backup(&mut backup, name, size)
+                self.import_backup(&mut backup, name, size, check_is_no_image)
             }
             Some(format) => {
                 let uri = Uri::unix(&self.socket, self.in_this_cluster(name)).to_string();
@@ -133,7 +152,7 @@ impl Copier<'_> {
         input: &Input,
         mut stream: impl Read,
         name: &str,
-        &ImportOptions { raw, size, sha256 }: &ImportOptions,
+        &ImportOptions { raw, size, sha256, .. }: &ImportOptions,
     ) -> Outcome<Imported> {
         let path = input.path.display();
         let Some(size) = size.or(input.length) else {
@@ -187,22 +206,27 @@ impl Copier<'_> {
         })
     }
 
+    /// `check_end` is called once the whole backup has been read, and before the disk is finished.
     pub(super) fn import_backup(
         &self,
         backup: &mut dyn Changes,
         name: &str,
         size: Option<u64>,
+        check_end: impl FnOnce() -> Outcome,
     ) -> Outcome<Imported> {
         if size.is_some_and(|size| size != backup.header().size()) {
             let message = format!("the backup is of a disk of {} bytes", backup.header().size());
-            return Err(Problem::new(Kind::Invalid, "wrong_size", message)
-                .next("leave out --size; for a larger disk, run paddock disk grow afterwards"));
+            return Err(Problem::new(Kind::Invalid, "wrong_size", message).next(
+                "leave out --size, and run paddock disk grow afterwards; if this is a raw image, add --raw",
+            ));
         }
         let restored = self.settings_to_restore(backup.header())?;
         let imported =
             self.fill_new_disk(name, &restored.new_disk(backup.header().size()), |disk, listed| {
                 restored.before_writing(self.admin, listed)?;
+                self.pass_on_mark(name, backup.header())?;
                 let written = write_backup(disk, backup, &self.progress(format!("restoring {name}")))?;
+                check_end()?;
                 restored.before_finishing(self.admin, listed)?;
                 match backup.header().snapshot() {
                     Some(snapshot) => {
@@ -214,6 +238,18 @@ impl Copier<'_> {
             })?;
         restored.after_finishing(self.admin, name, imported.id);
         Ok(imported)
+    }
+
+    /// Marks the unfinished disk, if its backup has the mark.
+    pub(super) fn pass_on_mark(&self, name: &str, header: &Header) -> Outcome {
+        if header.may_have_lost_data() {
+            self.admin.mark_copy(name, self.id.0)?;
+            remark!(
+                "{name} is marked, since its source may have lost data\n  \
+                 once you have checked it: paddock disk acknowledge-loss {name}"
+            );
+        }
+        Ok(())
     }
 
     /// The disk for an image, which has no settings of its own.
@@ -353,6 +389,11 @@ impl Copier<'_> {
             return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
                 .next(format!("paddock disk remove {name}@{to}")));
         }
+        // The cluster would refuse the snapshot only once the whole diff has been written.
+        if to.is_some() && disk.snapshots.len() >= MAX_SNAPSHOTS {
+            let refusal = Refusal::TooManySnapshots { name: disk.name, max: MAX_SNAPSHOTS };
+            return Err(conflict("too_many_snapshots", refusal.to_string()));
+        }
         check_still_open(&mut export).map(|()| (snapshot, export))
     }
 
@@ -381,9 +422,7 @@ impl Copier<'_> {
         diff: &Diff,
         backup: &mut dyn Changes,
     ) -> Outcome<u64> {
-        // A connection keeps the size that it was opened with, and the disk may have grown.
-        let mut disk = self.open(name)?;
-        check_still_open(&mut held)?;
+        let mut disk = self.reopen(name, &mut held)?;
         drop(held);
         let written = write_backup(&mut disk, backup, &self.progress(format!("changing {name}")))?;
         let old = checksum_of_ranges(&mut base.export, &written.ranges);
@@ -391,6 +430,7 @@ impl Copier<'_> {
             return Err(other_base(name, diff));
         }
         interrupt::check()?;
+        self.pass_on_mark(name, backup.header())?;
         let follows = [base.snapshot.size, diff.size]
             .iter()
             .all(|&it| Checksum::survives_growth(it, disk.export().size));
@@ -512,6 +552,15 @@ fn read_diff<R: Read>(input: &Input, stream: R) -> Outcome<(Diff, Reader<R>)> {
         Header::Diff(diff) => Ok((diff, backup)),
         Header::Full(_) => Err(no_diff(input)),
     }
+}
+
+fn may_be_image(input: &Input) -> Problem {
+    Problem::new(Kind::Invalid, "ambiguous_format", format!("{} may be a raw image", input.path.display()))
+        .because(
+            "it looks like a backup or an export of rbd, but has a whole number of sectors, like a disk that its guest \
+             has filled with one, or like a file that is cut short",
+        )
+        .next("add --raw if it is an image of a disk, or else --backup")
 }
 
 fn no_diff(input: &Input) -> Problem {

@@ -48,9 +48,7 @@ impl Copier<'_> {
     }
 
     fn replace_data(&self, name: &str, mut held: nbd::Client, backup: &mut dyn Changes) -> Outcome<u64> {
-        // A connection keeps the size that it was opened with, and the disk may have grown.
-        let mut disk = self.open(name)?;
-        check_still_open(&mut held)?;
+        let mut disk = self.reopen(name, &mut held)?;
         let mut rest = 0..disk.export().size;
         while !rest.is_empty() {
             let (ranges, mut writer) = (self.map_some(name, Map::Data, &mut rest)?, disk.bulk_writer());
@@ -64,6 +62,7 @@ impl Copier<'_> {
         }
         let written = write_backup(&mut disk, backup, &self.progress(format!("replacing {name}")))?;
         let header = backup.header();
+        self.pass_on_mark(name, header)?;
         let checksum =
             Checksum::survives_growth(header.size(), disk.export().size).then_some(written.checksum);
         self.finish_with_snapshot(name, header.snapshot().unwrap_or_default(), &mut disk, checksum)

@@ -2,6 +2,7 @@
 
 mod executioner;
 mod faulty;
+mod marks;
 mod mirrors;
 mod points;
 mod policies;
@@ -129,6 +130,34 @@ fn a_chain_of_backups_restores_every_byte_and_no_diff_reads_its_base() {
     let derived = [checksum(&rig, "vm"), checksum(&other, "copy")];
     feed(&other, "import - anew", &export(&rig, "vm@3 -")).unwrap();
     assert_eq!(derived, [checksum(&other, "anew"), checksum(&other, "anew")]);
+}
+
+#[test]
+fn a_raw_image_that_its_guest_has_filled_with_a_backup_is_never_imported_as_that() {
+    let rig = small_cluster(1);
+    // Both have the length of a disk, as one in 512 of those that Ceph or release 0.4.0 writes.
+    let mut of_ceph = b"rbd diff v1\ns\0\0\0\x01\0\0\0\0w".to_vec();
+    of_ceph.extend([0_u64, 473].map(u64::to_le_bytes).concat());
+    of_ceph.resize(512, b'e');
+    let of_paddock = include_bytes!("whole-sectors.full").to_vec();
+
+    for (number, bytes) in [of_ceph, of_paddock].iter().enumerate() {
+        let file = rig.dir().join(format!("{number}.raw"));
+        fs::write(&file, bytes).unwrap();
+        for source in [file.to_str().unwrap(), "-"] {
+            let said = feed(&rig, &format!("import {source} copy"), bytes).unwrap_err();
+            assert!(said.contains("may be a raw image"), "{said}");
+            assert!(rig.admin().disks().unwrap().is_empty());
+        }
+
+        feed(&rig, &format!("import - copy --raw --size {}", bytes.len()), bytes).unwrap();
+        assert_eq!(&contents(&rig, "copy"), bytes);
+        feed(&rig, "import - restored --backup", bytes).unwrap();
+        assert_eq!(rig.admin().disk("restored").unwrap().size, 16 * MIB as u64);
+        for disk in ["copy", "restored"] {
+            rig.run(&format!("disk remove {disk} --force --purge --yes"));
+        }
+    }
 }
 
 #[test]

@@ -88,7 +88,8 @@ fn a_crafted_backup_gives_a_project_no_open_disk_and_none_in_another_project() {
     found_shop(&rig);
     let labels = [("project".to_owned(), "bank".to_owned())].into();
     let settings = Some(Settings { labels, privacy: Privacy::Open, ..Settings::default() });
-    let full = Full { source: "vm".into(), snapshot: None, size: 8 << 20, settings };
+    let full =
+        Full { source: "vm".into(), snapshot: None, size: 8 << 20, settings, may_have_lost_data: false };
     let file = std::fs::File::create(rig.dir().join("crafted")).unwrap();
     Writer::new(file, Header::Full(full)).unwrap().finish().unwrap();
     let import = |rest| bash(&rig, &format!("paddock --config shop/admin.toml disk import crafted {rest}"));

@@ -224,6 +224,7 @@ impl Cluster for Forgetful {
         let (source, to, size) = (disk.name.clone(), snapshot.name.clone(), snapshot.size);
         let header = match base {
             Some((from, checksum)) => Header::Diff(Diff {
+                may_have_lost_data: false,
                 source,
                 from: from.name.clone(),
                 to,
@@ -231,10 +232,20 @@ impl Cluster for Forgetful {
                 check: Check::Whole,
                 checksum: checksum.unwrap(),
             }),
-            None => Header::Full(Full { source, snapshot: Some(to), size, settings: None }),
+            None => Header::Full(Full {
+                source,
+                snapshot: Some(to),
+                size,
+                settings: None,
+                may_have_lost_data: false,
+            }),
         };
         Writer::new(output, header).unwrap().finish().unwrap();
-        Ok(Exported { checksum: base.map_or(self.1, |it| it.1.unwrap()), data_bytes: 0 })
+        Ok(Exported {
+            checksum: base.map_or(self.1, |it| it.1.unwrap()),
+            data_bytes: 0,
+            may_have_lost_data: false,
+        })
     }
 
     fn change_standby(&self, _: &Disk, _: &mut dyn Changes) -> Result<(), Problem> {

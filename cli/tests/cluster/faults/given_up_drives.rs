@@ -42,7 +42,7 @@ fn a_lost_write_is_exported_from_a_drive_that_returns_after_it_was_given_up() {
     rig.start(&[&last]).unwrap();
     rig::until("it is set aside", || names(&rig, "DRIVES_SET_ASIDE") == [format!("{last}/1")]);
     assert!(rig.run(&format!("drive list {last}")).contains("set aside"));
-    assert_eq!(rig.client("vm/again").read(0, 7).unwrap(), b"monday.");
+    assert_eq!(&rig.attempt("disk export vm - --raw --unmarked").stdout[..7], b"monday.");
     rig.stop(&[&last]).unwrap();
     let (data, lost) = (rig.dir().join(&last).join("data"), rig.dir().join("lost"));
     let [file]: [serde_json::Value; 1] =

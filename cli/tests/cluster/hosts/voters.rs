@@ -116,6 +116,7 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
 
     site.run("accept-loss --yes");
     site.run("wait --timeout 120s");
+    site.run("disk acknowledge-loss vm");
     assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
 }
 

@@ -59,7 +59,7 @@ fn an_image_of_ceph_comes_with_all_its_snapshots() {
 
     assert_is_the_image(&rig, "vm");
     assert_eq!(names(&rig), ["vm"]);
-    assert!(complaint_of(&mut by_file(&rig, "import", "vm.export", "vm")).contains("a disk has that name"));
+    assert!(complaint_of(&mut by_file(&rig, "import", "vm.export", "vm")).contains("already exists"));
 }
 
 #[test]
@@ -80,20 +80,18 @@ fn an_export_of_ceph_that_is_cut_short_or_cannot_be_followed_leaves_no_disk() {
 }
 
 #[test]
-fn an_import_of_ceph_s_snapshots_that_is_killed_leaves_nothing_under_the_disk_s_name() {
+fn an_import_of_ceph_s_snapshots_is_unfinished_between_them_and_leaves_nothing_if_it_is_killed() {
     let rig = small_cluster(1);
     let whole = fs::read(format!("{FILES}/vm.export")).unwrap();
     let mut import = Running(rig.command("disk import - vm").stdin(Stdio::piped()).spawn().unwrap());
     import.0.stdin.as_mut().unwrap().write_all(&whole[..whole.len() - 1]).unwrap();
-    until("it has three snapshots", || {
-        names(&rig)
-            .first()
-            .is_some_and(|it| rig.json::<Disk>(&format!("disk info {it}")).snapshots.len() == 3)
-    });
+    let listed = || rig.json::<Vec<Disk>>("disk list").pop();
+    until("it has three snapshots", || listed().is_some_and(|it| it.snapshots.len() == 3));
+    assert!(listed().unwrap().unfinished.is_some_and(|it| it.command == "import"));
 
     drop(import);
 
-    assert!(matches!(&names(&rig)[..], [name] if name.starts_with("vm.partial-")));
+    until("the import is undone", || names(&rig).is_empty());
 }
 
 #[test]

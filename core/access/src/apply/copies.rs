@@ -1,10 +1,13 @@
 //! Applies the commands of imports and of diffs. `copy.rs` in the parent folder explains the model.
 
-use paddock_catalogue::{Key, MirrorSide, NewDisk, Removal};
-use paddock_state_base::{CopyId, Outcome, Refusal, SnapshotId, Unfinished};
+use paddock_catalogue::{Key, MirrorSide, NewDisk, Removal, SnapshotsFate};
+use paddock_state_base::{CopyId, Feature, Format, Outcome, Refusal, SnapshotId, Unfinished};
 use paddock_types::DiskId;
 
 use super::Change;
+
+/// A copy may take any number of snapshots: an import several, and a diff none.
+pub(super) const COPIES_IN_STEPS: Feature = Feature::since(Format::FIFTH);
 
 impl Change<'_> {
     /// No gateway reports the end of an import that was killed before it opened its disk, or whose host has died. So the
@@ -43,7 +46,11 @@ impl Change<'_> {
         }
         disk.check_finished()?;
         self.check_open(id, copy)?;
-        self.state.check_may_snapshot(disk)?;
+        disk.check_no_pending_snapshot()?;
+        // A diff that finds no room for its snapshot is rolled back, but growth cannot be.
+        if size > disk.size || !self.state.has(COPIES_IN_STEPS) {
+            self.state.check_room_for_layer(disk)?;
+        }
         self.state.check_no_pending_clone(disk)?;
         if base.is_some_and(|base| disk.history.snapshot(base).is_none()) {
             return Err(Refusal::NoSuchSnapshot { disk: disk.name.clone() });
@@ -68,9 +75,26 @@ impl Change<'_> {
         Ok(())
     }
 
+    pub(super) fn snapshot_import(&mut self, id: DiskId, copy: CopyId, snapshot: &str) -> Outcome {
+        let Unfinished::Import(_) = self.check_own_copy(id, copy)? else {
+            return self.disk(id)?.check_finished();
+        };
+        self.check_open(id, copy)?;
+        self.catalogue().request_snapshot_within_import(id, snapshot)
+    }
+
+    pub(super) fn mark_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
+        self.check_own_copy(id, copy)?;
+        self.catalogue().suspect_loss(id);
+        Ok(())
+    }
+
     pub(super) fn abandon_copy(&mut self, id: DiskId, copy: CopyId) -> Outcome {
         let Unfinished::Apply { base, .. } = self.check_own_copy(id, copy)? else {
-            return self.remove_disk(id, Removal { force: true, ..Removal::default() });
+            return self.remove_disk(
+                id,
+                Removal { force: true, purge: false, snapshots: Some(SnapshotsFate::Removed) },
+            );
         };
         let disk = self.disk(id)?;
         let base = base.and_then(|base| disk.history.snapshot(base));
@@ -96,10 +120,10 @@ impl Change<'_> {
         }
     }
 
-    /// A copy that has asked for its snapshot has written everything, and so counts as finished here.
+    /// A copy that has asked for its last snapshot has written everything, and so counts as finished here.
     fn check_own_copy(&self, id: DiskId, copy: CopyId) -> Result<Unfinished, Refusal> {
         let disk = self.disk(id)?;
-        let own = disk.unfinished.filter(|it| it.copy() == Some(copy) && disk.history.pending.is_none());
+        let own = disk.unfinished.filter(|it| it.copy() == Some(copy) && !disk.awaits_last_snapshot());
         own.ok_or_else(|| Refusal::CopyLostDisk { name: disk.name.clone() })
     }
 }

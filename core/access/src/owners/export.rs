@@ -309,8 +309,9 @@ impl AccessControl {
         };
         let of_disk = (disk.ownership.records(), disk.ownership_changed);
         let (records, version) = snapshot.map_or(of_disk, |snapshot| self.owners.readers(host, snapshot));
-        // A report that was made under the disk's last name must not count under this one.
-        let version = version.max(disk.named);
+        // A report that was made under the disk's last name must not count under this one. Nor may one from before a mark
+        // put a new client on record, who would then pass for one that reconnects.
+        let version = version.max(disk.named).max(disk.history.marked_at);
         (!disk.is_removed()).then_some(ExportStatus {
             state: self,
             name,

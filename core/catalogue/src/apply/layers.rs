@@ -9,9 +9,6 @@ use paddock_types::{DiskId, GatewayId, Generation, LayerId};
 use super::Change;
 use crate::{Catalogue, Disk, History, Layer, Snapshot, Transfer, TransferSource, Writers};
 
-/// Bounds the layers that one read looks through.
-const MAX_SNAPSHOTS: usize = 256;
-
 impl Change<'_> {
     pub(super) fn snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
         self.disk(id)?.check_finished()?;
@@ -26,9 +23,19 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// The same, except that the disk stays unfinished when the snapshot is taken.
+    pub fn request_snapshot_within_import(&mut self, id: DiskId, name: &str) -> Outcome {
+        check_name(name)?;
+        self.check_new_snapshot(self.disk(id)?, name)?;
+        self.set_pending(id, name);
+        self.disk_mut(id).history.import_goes_on = true;
+        self.review_layers(id);
+        Ok(())
+    }
+
     pub(super) fn set_pending(&mut self, id: DiskId, name: &str) {
         let (requested, history) = (self.moment(), &mut *self.disk_mut(id).history);
-        (history.pending, history.requested) = (Some(name.into()), requested);
+        (history.pending, history.requested, history.import_goes_on) = (Some(name.into()), requested, false);
     }
 
     pub(super) fn check_new_snapshot(&self, disk: &Disk, name: &str) -> Outcome {
@@ -212,8 +219,10 @@ impl Change<'_> {
                 checksum: None,
                 is_vouched_for: false,
             });
-            // The only snapshot that an unfinished disk can have pending is the one that ends its diff.
-            self.set_unfinished(id, None);
+            // Any other snapshot that an unfinished disk has pending is the one that ends its copy.
+            if !std::mem::take(&mut self.disk_mut(id).history.import_goes_on) {
+                self.set_unfinished(id, None);
+            }
             top
         } else if is_kept {
             self.new_layer(id, Some(old))
@@ -336,15 +345,13 @@ impl Change<'_> {
 
 impl Catalogue {
     pub fn check_may_snapshot(&self, disk: &Disk) -> Outcome {
-        if let Some(pending) = &disk.history.pending {
-            return Err(Refusal::SnapshotPending { name: format!("{}@{pending}", disk.name) });
-        }
+        disk.check_no_pending_snapshot()?;
         self.check_room_for_layer(disk)
     }
 
-    pub(super) fn check_room_for_layer(&self, disk: &Disk) -> Outcome {
-        if disk.history.sealed.iter().filter(|&&it| self.is_kept(disk, it)).count() >= MAX_SNAPSHOTS {
-            return Err(Refusal::TooManySnapshots { name: disk.name.clone(), max: MAX_SNAPSHOTS });
+    pub fn check_room_for_layer(&self, disk: &Disk) -> Outcome {
+        if disk.history.sealed.iter().filter(|&&it| self.is_kept(disk, it)).count() >= Disk::MAX_SNAPSHOTS {
+            return Err(Refusal::TooManySnapshots { name: disk.name.clone(), max: Disk::MAX_SNAPSHOTS });
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ mod layers;
 mod reconciliation;
 mod recovery;
 mod removal;
-mod suspicions;
+pub(crate) mod suspicions;
 
 use paddock_state_base::{Part, Refusal};
 use paddock_types::{DiskId, Generation};

@@ -24,7 +24,7 @@ impl Change<'_> {
                 && seen.iter().any(|it| state.may_have_lost_last_copy(it.drive, it.watermark, &slots))
         });
         if is_exposed {
-            self.access().catalogue().suspect_loss(id);
+            self.access().catalogue().suspect_loss_on_word_of(id, by);
         }
         Ok(())
     }

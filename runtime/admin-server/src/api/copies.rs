@@ -29,6 +29,39 @@ pub(super) async fn begin_import(
     changed_disk(&cluster.command(key.with(&import), |_| Ok(command)).await?)
 }
 
+/// Take a snapshot of an import's disk, which stays unfinished
+#[utoipa::path(
+    post, path = "/disks/{name}/imports/{copy}/snapshots", request_body = Name,
+    params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader),
+    responses((status = OK, body = Disk))
+)]
+pub(super) async fn snapshot_import(
+    State(cluster): State<Cluster>,
+    Path((name, copy)): Path<(String, u32)>,
+    key: IdempotencyKey,
+    Json(Name { name: snapshot }): Json<Name>,
+) -> JsonResult<Disk> {
+    let committed = cluster.command(key.with(&snapshot), |view| {
+        Ok(Command::SnapshotImport { disk: find_disk(view, &name)?.id, copy: CopyId(copy), snapshot })
+    });
+    super::snapshots::respond_once_sealed(&cluster, committed.await?).await
+}
+
+/// Give the unfinished disk of an import or a diff the mark `may_have_lost_data`, which its source had
+#[utoipa::path(
+    post, path = "/disks/{name}/copies/{copy}/loss-mark",
+    params(("name" = String, Path), ("copy" = u32, Path), IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn mark_copy(
+    State(cluster): State<Cluster>,
+    Path((name, copy)): Path<(String, u32)>,
+    key: IdempotencyKey,
+) -> Result<(), ApiError> {
+    let copy = CopyId(copy);
+    cluster.command(key, |view| Ok(Command::MarkCopy { disk: find_disk(view, &name)?.id, copy })).await?;
+    Ok(())
+}
+
 /// Say that an import is complete, so that any client may open its disk
 #[utoipa::path(
     post, path = "/disks/{name}/imports/{copy}/finish",

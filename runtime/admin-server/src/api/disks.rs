@@ -281,6 +281,7 @@ pub(super) fn describe_snapshot(
         created: snapshot.requested.time,
         reconciled: view.is_reconciled(snapshot.layer),
         checksum: snapshot.checksum.map(hex::encode),
+        may_have_lost_data: snapshot.has_lost_data,
     }
 }
 

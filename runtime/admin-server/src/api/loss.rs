@@ -120,7 +120,7 @@ pub(super) async fn accept(
     cluster.command(key.with(&acceptance), command).await.map(drop)
 }
 
-/// Say that the disk has been checked or restored, so that it is no longer marked with `may_have_lost_data`
+/// Say that the disk has been checked or restored, so that it loses the mark `may_have_lost_data` and admits new clients
 #[utoipa::path(
     post, path = "/disks/{name}/loss-acknowledgement", operation_id = "acknowledge_loss",
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))

@@ -36,6 +36,7 @@ pub(super) fn check_is_no_point(command: &Command) -> Result<(), Problem> {
     match command {
         Command::Snapshot { name, .. }
         | Command::SnapshotDisks { name, .. }
+        | Command::SnapshotImport { snapshot: name, .. }
         | Command::FinishCopy { snapshot: Some(name), .. }
             if MirrorPoint::of_snapshot(name).is_some() =>
         {

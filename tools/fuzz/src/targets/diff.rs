@@ -24,9 +24,13 @@ pub fn run(bytes: &[u8]) -> Reached {
         let record = match input.byte() {
             0..120 => Record::Data { offset, data },
             120..240 => Record::Zeroes { offset, length: input.integer() },
-            240..248 => {
-                Record::Full(Full { source: "vm".into(), snapshot: None, size: offset, settings: None })
-            }
+            240..248 => Record::Full(Full {
+                source: "vm".into(),
+                snapshot: None,
+                size: offset,
+                settings: None,
+                may_have_lost_data: false,
+            }),
             248.. => Record::End,
         };
         ends_early |= matches!(record, Record::End);

@@ -246,6 +246,11 @@ fn check_attacker_kept_to_its_disks(
                 && new.suspect_since == Some(after.position())
             {
                 allowed.suspect_since = new.suspect_since;
+                if new.history.marked_at == after.position() {
+                    allowed.history.marked_at = after.position();
+                }
+                let attacker = GatewayId::of(ATTACKER);
+                allowed.ousted_hosts.retain(|host| *host != attacker || new.ousted_hosts.contains(host));
             }
             assert_eq!(allowed, *new, "a gateway changed another's disk by {event:?}");
         }

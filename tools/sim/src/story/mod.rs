@@ -412,6 +412,11 @@ impl Cluster {
         self.wait_until(|cluster| cluster.state().losses_accepted_since(&before).contains(&slot));
     }
 
+    /// From now on, the start of a client no longer comes with an acknowledgement of its disk's loss.
+    pub fn leave_losses_unacknowledged(&mut self) {
+        self.world.acknowledges_losses = false;
+    }
+
     /// Waits until the node has returned with a drive that was given up, and lets that rejoin.
     #[track_caller]
     pub fn release_drive(&mut self, node: HostId) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Caller, Command, Proposal, ProposalId, Provenance};
+use paddock_membership::{Caller, Command, Key, KeyState, Proposal, ProposalId, Provenance};
 use paddock_process::ToControl;
 
 use super::{Scheduled, World};
@@ -33,6 +33,15 @@ impl World {
             && let Some(through) = self.any_serving_node()
         {
             self.enqueue(through, Input::propose(event));
+        }
+    }
+
+    /// Lets a new client of a marked disk in. A copy, and a client that reconnects, must get in without that.
+    pub(super) fn acknowledge_loss_for(&mut self, host: HostId, export: &str, key: Key) {
+        let Some(status) = self.head().export_status(export, self.host(host).gateway()) else { return };
+        let is_new = !key.is_copy() && status.record(key).is_none_or(|it| it.state == KeyState::Idle);
+        if self.acknowledges_losses && is_new && status.disk.suspect_since.is_some() {
+            self.command_anywhere(Command::AcknowledgeLoss { disk: Some(status.disk.id) });
         }
     }
 

@@ -75,6 +75,7 @@ impl Processes {
 
 impl World {
     pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, key: Key) {
+        self.acknowledge_loss_for(host, export, key);
         self.connections
             .by_id
             .insert(id, Connection { host, export: export.into(), key, state: State::Opening });

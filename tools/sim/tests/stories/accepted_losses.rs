@@ -58,10 +58,10 @@ fn an_orphan_write_that_a_read_went_without_does_not_show_after_an_accepted_loss
     replace_drives(&mut cluster, &wiped);
     cluster.start(levelled);
     cluster.accept_loss();
+    assert!(cluster.disk(block).suspect_since.is_some());
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     let word = cluster.read(guest, block);
-    assert!(cluster.disk(block).suspect_since.is_some());
     expect_failure("it reads tuesday", || assert_eq!(word, "monday", "it reads {word}"));
 }
 

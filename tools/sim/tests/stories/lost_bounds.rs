@@ -23,6 +23,13 @@ fn upgrade(cluster: &mut Cluster) {
 /// Returns a disk and its clone, whose base says "monday". The origin has then written "tuesday" into the block at this
 /// distance. Release 0.3.0 has coalesced the origin's layers so many more times.
 fn clone_without_a_bound(distance: u64, later_coalesces: usize) -> (Cluster, Block, Block) {
+    let (mut cluster, block, clone) = clone_in_format_3(distance, later_coalesces);
+    upgrade(&mut cluster);
+    (cluster, block, clone)
+}
+
+/// The same, before the upgrade.
+fn clone_in_format_3(distance: u64, later_coalesces: usize) -> (Cluster, Block, Block) {
     let (mut cluster, guest, block) = monday(six_nodes().in_format_3());
     take_snapshot(&mut cluster, block, "first");
     cluster.write(guest, block.plus(distance), "tuesday");
@@ -38,8 +45,33 @@ fn clone_without_a_bound(distance: u64, later_coalesces: usize) -> (Cluster, Blo
         remove_snapshot(&mut cluster, block, "hourly");
         finish_transfers(&mut cluster);
     }
-    upgrade(&mut cluster);
     (cluster, block, clone)
+}
+
+/// This program raises the format at a forced quorum. So the story accepts its loss first, which leaves the same records.
+#[test]
+fn a_clone_that_may_show_later_data_since_an_earlier_release_accepted_a_loss_is_marked_at_the_upgrade() {
+    for was_forced in [true, false] {
+        let (mut cluster, block, clone) = clone_in_format_3(0, 0);
+        let [_, wiped @ ..] = cluster.replicas(block);
+        wiped.iter().for_each(|&node| cluster.wipe(node));
+        wiped.iter().for_each(|&node| cluster.start(node));
+        cluster.accept_loss();
+        cluster.settle();
+        upgrade(&mut cluster);
+        if was_forced {
+            let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+            force_back_to(&mut cluster, stale, &[entries]);
+        }
+        cluster.command(Command::AcknowledgeLoss { disk: None });
+        cluster.run_for(MOMENT);
+
+        cluster.propose_as_node(cluster.nodes()[0], Event::RaiseFormat(Format::FIFTH));
+        cluster.wait_until(|cluster| cluster.state().format() == Format::FIFTH);
+
+        let marks = [block, clone].map(|it| cluster.disk(it).suspect_since.is_some());
+        assert_eq!(marks, [false, was_forced]);
+    }
 }
 
 #[test]

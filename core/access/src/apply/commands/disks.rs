@@ -126,6 +126,24 @@ pub fn finish_copy(disk: DiskId, copy: CopyId, snapshot: Option<&str>) -> Rules<
         .on(Target::Disk(disk))
 }
 
+pub fn snapshot_import(disk: DiskId, copy: CopyId, snapshot: &str) -> Rules<'_> {
+    Rules::new(
+        crate::apply::copies::COPIES_IN_STEPS.format(),
+        move |state| format!("disk import {}: snapshot {snapshot}", state.disk_name(disk)),
+        move |change| change.snapshot_import(disk, copy, snapshot),
+    )
+    .on(Target::Disk(disk))
+}
+
+pub fn mark_copy(disk: DiskId, copy: CopyId) -> Rules<'static> {
+    Rules::new(
+        paddock_catalogue::BINDING_MARKS.format(),
+        move |state| format!("disk import or apply {}: may have lost data", state.disk_name(disk)),
+        move |change| change.mark_copy(disk, copy),
+    )
+    .on(Target::Disk(disk))
+}
+
 pub fn abandon_copy(disk: DiskId, copy: CopyId) -> Rules<'static> {
     Rules::new(
         Format::ANY,

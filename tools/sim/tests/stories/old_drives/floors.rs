@@ -568,11 +568,11 @@ fn such_a_write_gives_no_older_data_after_a_forced_quorum_that_has_ended_its_att
 
     let read = cluster.begin_read(guest, block);
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    assert!(cluster.disk(block).suspect_since.is_some());
     let token = cluster.issue(guest.gateway, block, paddock_membership::Role::Writer);
     let restarted = cluster.open_with(token, guest.gateway, "web-1").unwrap();
     let read = cluster.begin_read(restarted, block);
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
-    assert!(cluster.disk(block).suspect_since.is_some());
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# Tests that open a marked disk, and an import under its own name
+
+A disk that may have lost data now [refuses new clients](../binding-marks.md).
+
+- The simulator's operator acknowledges a disk's loss when it starts a new client on that disk. It does not for a copy or a reconnection. A story that checks the mark does so before that start, or calls `leave_losses_unacknowledged`.
+- The tests with real processes, and the audit, run `disk acknowledge-loss` before they open such a disk. One reads the disk by a raw export, since it checks the mark later.
+- The fuzzer of the state lets a gateway's report that marks a disk also change the two fields that go with the mark.
+
+`an_import_of_ceph_s_snapshots_that_is_killed_leaves_nothing_under_the_disk_s_name` demanded that a disk with a temporary name stays. It is now `an_import_of_ceph_s_snapshots_is_unfinished_between_them_and_leaves_nothing_if_it_is_killed`, which demands that no disk stays.
