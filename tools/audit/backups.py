@@ -107,7 +107,7 @@ def diffs_that_do_not_fit_are_refused(t):
     t.run("disk", "snapshot", "source", "tuesday")
     t.run("disk", "export", "source@monday", raw)
     t.run("disk", "export", "source@tuesday", diff, "--since", "monday")
-    t.run("disk", "import", raw, "restored")
+    t.run("disk", "import", raw, "restored", "--raw")
     t.run("disk", "snapshot", "restored", "monday")
     accepted = []
 

@@ -218,7 +218,7 @@ class ModelledDisks:
         old, new = (new, old) if new in self.images[old].past and random.random() < 0.9 else (old, new)
         (_, since), (_, label), copy = old.split("@"), new.split("@"), next(self.names)
         self.export_whole(old)
-        self.run_command("import", self.file, copy, gateway=True, undo=lambda: self.remove(copy))
+        self.run_command("import", self.file, copy, "--raw", gateway=True, undo=lambda: self.remove(copy))
         self.images[copy] = self.images[old].copy(past=frozenset())
         self.snapshot(copy, since)
         self.file.unlink()

@@ -52,7 +52,7 @@ fn disks_are_found_by_their_labels_and_names_a_page_at_a_time() {
     rig.run("disk clone db web-1 --label project=shop");
     let image = rig.dir().join("image.raw");
     std::fs::write(&image, noise(4096)).unwrap();
-    rig.run(&format!("disk import {} web-3 --label project=shop", image.display()));
+    rig.run(&format!("disk import --raw {} web-3 --label project=shop", image.display()));
     rig.run("disk label db tier=gold --remove project");
 
     for (filter, expected) in [

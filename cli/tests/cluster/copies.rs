@@ -85,7 +85,7 @@ fn await_last_request(rig: &Rig, kind: &str) {
 /// The import heeds SIGHUP even if the tests inherit that signal as ignored, as they do under `nohup`.
 fn import_command(rig: &Rig) -> Command {
     let mut command = Command::new("env");
-    command.args(["--default-signal=HUP", PADDOCK, "disk", "import"]).arg(image(rig, 1)).arg("vm");
+    command.args(["--default-signal=HUP", PADDOCK, "disk", "import", "--raw"]).arg(image(rig, 1)).arg("vm");
     command.env("PADDOCK_CONFIG", rig.admin_config());
     command
 }
@@ -94,7 +94,7 @@ fn import_command(rig: &Rig) -> Command {
 /// in which every byte changes from `old` to 2, and the disk grows to `size`.
 fn prepare_diff(rig: &Rig, old: u8, size: usize) -> String {
     for disk in ["vm", "copy"] {
-        rig.run(&format!("disk import {} {disk}", image(rig, old).display()));
+        rig.run(&format!("disk import --raw {} {disk}", image(rig, old).display()));
         rig.run(&format!("disk snapshot {disk} monday"));
     }
     rig.run(&format!("disk grow vm {size}"));
@@ -112,7 +112,7 @@ fn an_import_that_fails_leaves_another_disk_of_its_name_alone() {
     rig.pause(&["g1"]).unwrap();
     rig.run("disk remove vm --force --yes");
     rig.run(&format!(
-        "disk import {} vm --socket {}",
+        "disk import --raw {} vm --socket {}",
         image(&rig, 2).display(),
         rig.process("g2").socket.display()
     ));
@@ -175,7 +175,7 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
     // It takes three requests, so the import cannot have sent all of it when the gateway ends.
     let large = rig.dir().join("large");
     fs::write(&large, vec![1; IMAGE_BYTES + PIECE_BYTES]).unwrap();
-    let import_command = || rig.command(&format!("disk import {} vm", large.display()));
+    let import_command = || rig.command(&format!("disk import --raw {} vm", large.display()));
     for ending in ["stop", "kill"] {
         let mut import = begin_import(&rig, import_command());
         signal(&import, Signal::STOP);
@@ -266,7 +266,7 @@ fn an_import_cleans_up_although_the_loss_of_its_terminal_is_signalled_twice() {
 fn an_import_under_nohup_outlives_its_terminal() {
     let rig = small_cluster(1);
     let mut nohup = Command::new("nohup");
-    nohup.args([PADDOCK, "disk", "import"]).arg(image(&rig, 1)).arg("vm");
+    nohup.args([PADDOCK, "disk", "import", "--raw"]).arg(image(&rig, 1)).arg("vm");
     nohup.env("PADDOCK_CONFIG", rig.admin_config());
     let mut import = begin_import(&rig, nohup);
 
@@ -279,7 +279,7 @@ fn an_import_under_nohup_outlives_its_terminal() {
 fn an_export_keeps_a_guest_on_its_own_host_out_until_it_ends() {
     let rig = small_cluster(1);
     let (original, exported) = (image(&rig, 1), rig.dir().join("exported"));
-    rig.run(&format!("disk import {} vm", original.display()));
+    rig.run(&format!("disk import --raw {} vm", original.display()));
     until("the import has closed", || !info(&rig, "vm").in_use);
     throttle(&rig, "vm");
     let mut export = spawn(rig.command(&format!("disk export vm {}", exported.display())));
@@ -296,7 +296,7 @@ fn an_export_keeps_a_guest_on_its_own_host_out_until_it_ends() {
 fn the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to() {
     // The comparison waits for a paused node until its lease has run out.
     let rig = Rig::with(&Options { nodes: 3, gateways: 1, lease: Duration::from_secs(30), ..rig::options() });
-    rig.run(&format!("disk import {} vm", image(&rig, 1).display()));
+    rig.run(&format!("disk import --raw {} vm", image(&rig, 1).display()));
     rig.pause(&["n3"]).unwrap();
     rig.run("disk snapshot vm monday");
     let export = |file: &str| format!("disk export vm@monday {}", rig.dir().join(file).display());
@@ -314,7 +314,7 @@ fn the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_t
 fn a_snapshot_is_exported_while_a_replica_is_away() {
     let rig = small_cluster(1);
     let (original, exported) = (image(&rig, 1), rig.dir().join("exported"));
-    rig.run(&format!("disk import {} vm", original.display()));
+    rig.run(&format!("disk import --raw {} vm", original.display()));
     rig.stop(&["n3"]).unwrap();
     rig.run("disk snapshot vm monday");
 
@@ -460,7 +460,7 @@ fn no_copy_goes_through_a_gateway_of_another_cluster() {
         assert!(!output.status.success() && message.contains("another cluster"), "{line}: {message}");
     };
 
-    let import = format!("disk import {} vm", image(&rig, 1).display());
+    let import = format!("disk import --raw {} vm", image(&rig, 1).display());
     assert_refused(&import);
     assert_eq!(other.client("vm").read(0, 1).unwrap(), [2]);
 

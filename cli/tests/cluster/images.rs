@@ -87,7 +87,19 @@ fn a_raw_image_is_refused_if_it_ends_before_its_file_system_or_its_gpt_does_or_w
 #[test]
 fn a_raw_image_without_a_partition_table_is_refused_if_it_is_cut_short() {
     let rig = cluster_with_an_image();
-    shell(&rig, "truncate --size 512K guest.raw");
+    shell(&rig, "tail --bytes +513 guest.raw | head --bytes 512K > bare");
+
+    assert!(refusal(&rig, "disk import bare vm").contains("no partition table"));
+    assert!(refusal(&rig, "disk import bare vm --size 1M").contains("shorter"));
+
+    run(&rig, "disk import bare vm --size 512K");
+    run(&rig, "disk import bare other --raw");
+}
+
+#[test]
+fn a_raw_image_that_is_damaged_in_the_middle_is_refused_without_a_checksum() {
+    let rig = cluster_with_an_image();
+    shell(&rig, "printf XX | dd of=guest.raw bs=1 seek=70000 conv=notrunc");
     let import = command(&rig, "disk import guest.raw vm").output().unwrap();
     paddock_known_issue::expect_failure("it was imported", || {
         assert!(!import.status.success(), "it was imported")
@@ -208,6 +220,10 @@ pub(crate) fn cluster_with_an_image() -> Rig {
     let rig = small_cluster(1);
     let mut image = vec![0; 4 << 20];
     StdRng::seed_from_u64(1).fill_bytes(&mut image[..1 << 20]);
+    // A partition table, whose one partition has all sectors but the first.
+    image[446..510].fill(0);
+    image[446..462].copy_from_slice(b"\0\0\x02\0\x83\xff\xff\xff\x01\0\0\0\xff\x1f\0\0");
+    image[510..512].copy_from_slice(b"\x55\xaa");
     fs::write(rig.dir().join("guest.raw"), image).unwrap();
     rig
 }

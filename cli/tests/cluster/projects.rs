@@ -183,7 +183,7 @@ fn no_way_of_adding_bytes_passes_a_quota() {
     );
     assert_refused(rig.command("disk label stranger project=shop"), "over_quota");
     assert_refused(
-        rig.command(&format!("disk import {} more --label project=shop", image.display())),
+        rig.command(&format!("disk import --raw {} more --label project=shop", image.display())),
         "over_quota",
     );
     shop.is_refused("over_quota", &["disk create fits 8M", "disk snapshot web more"]);

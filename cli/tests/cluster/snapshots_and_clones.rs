@@ -225,7 +225,7 @@ fn an_image_keeps_its_holes_and_a_diff_carries_only_what_changed() {
     image.write_all_at(&noise(5 * MIB), 3 * MIB).unwrap();
     image.write_all_at(&[0; 1 << 20], 100 * MIB).unwrap();
     for disk in ["vm", "backup"] {
-        rig.run(&format!("disk import {} {disk}", path("image.raw")));
+        rig.run(&format!("disk import --raw {} {disk}", path("image.raw")));
         rig.run(&format!("disk snapshot {disk} monday"));
     }
     rig.settle();

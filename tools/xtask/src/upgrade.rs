@@ -115,7 +115,7 @@ impl Site<'_> {
     fn make_disks(&self) -> Outcome {
         let dir = self.dir.display();
         self.shell.write_file(self.dir.join("image"), "a snapshot's line\n".repeat(1 << 20))?;
-        self.run(&format!("disk import {dir}/image base"))?;
+        self.run(&format!("disk import --raw {dir}/image base"))?;
         self.run("disk snapshot base clean").and_then(|()| self.run("disk clone base@clean clone"))?;
         Ok(["plain", "at-old", "at-new"]
             .iter()

@@ -2,14 +2,14 @@
 
 use std::io::BufRead;
 
-use paddock_admin_types::{Kind, ListedSnapshot, NewDiff, Problem, Snapshot, SnapshotFilter};
+use paddock_admin_types::{Kind, NewDiff, Problem};
 use paddock_diff::Record;
 use paddock_diff::rbd::{self, Heading};
 use paddock_nbd_client as nbd;
 
 use super::files::Input;
 use super::restore::Imported;
-use super::{Copier, data_bytes, in_sectors, interrupt, nbd_error, runs};
+use super::{Copier, data_bytes, in_sectors, interrupt, nbd_error, runs, without_id};
 use crate::commands::snapshots::{SnapshotName, await_snapshot};
 use crate::context::Outcome;
 
@@ -105,7 +105,7 @@ impl Copier<'_> {
             .next(format!("if that image has grown since {from}: paddock disk grow {name} {size}")));
         }
         if !force {
-            self.check_fits_no_other(name, &base, &heading)?;
+            check_is_named_after(without_id(name), from)?;
         }
         input.catch_signals()?;
         let new = NewDiff { size: in_sectors(heading.size), base: Some(base.id), for_standby: false };
@@ -114,20 +114,6 @@ impl Copier<'_> {
             check_end(input, &mut file)?;
             self.finish_rbd(name, &mut held, &heading).map(|()| bytes)
         })
-    }
-
-    /// A diff names only its first snapshot and its size. If another disk has those too, nothing shows which one is meant.
-    fn check_fits_no_other(&self, name: &str, base: &Snapshot, heading: &Heading) -> Outcome {
-        let filter = SnapshotFilter { name: Some(base.name.clone()), ..SnapshotFilter::default() };
-        let sizes = [base.size, in_sectors(heading.size)];
-        let fits = |it: &&ListedSnapshot| it.snapshot.id != base.id && sizes.contains(&it.snapshot.size);
-        let namesakes = self.admin.find_snapshots(&filter)?;
-        let Some(other) = namesakes.iter().find(fits) else { return Ok(()) };
-        Err(Problem::new(Kind::Unsafe, "unchecked_base", format!("the diff may not be for {name}"))
-            .because(format!("it names no image, and fits {}@{} as well", other.disk, base.name))
-            .next(format!(
-                "if it is certainly from the image of {name}, add --force; and name each later snapshot after its image"
-            )))
     }
 
     /// Writes the changes of one diff, and returns their bytes of data.
@@ -175,6 +161,18 @@ impl Copier<'_> {
             None => self.admin.finish_import(name, self.id.0),
         }
     }
+}
+
+/// A diff names only its first snapshot and its size, and many images have those in common.
+fn check_is_named_after(disk: &str, snapshot: &str) -> Outcome {
+    if snapshot.strip_prefix(disk).is_some_and(|rest| rest.starts_with('.')) {
+        return Ok(());
+    }
+    Err(Problem::new(Kind::Unsafe, "unchecked_base", format!("the diff may not be for {disk}"))
+        .because(format!("it names no image, and its snapshot {snapshot} is not named after {disk}"))
+        .next(format!(
+            "if it is certainly from the image of {disk}, add --force; and begin each later snapshot's name with \"{disk}.\""
+        )))
 }
 
 /// The snapshot `from` has `size` bytes.

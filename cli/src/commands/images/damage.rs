@@ -8,6 +8,7 @@ use gptman::GPTHeader;
 use paddock_admin_types::{Kind, Problem};
 use ring::digest::Context;
 
+use super::ImportOptions;
 use super::lengths::{HEADER_BYTES, gpt_sector, stated_length};
 use crate::context::Outcome;
 
@@ -48,10 +49,17 @@ impl Sha256 {
 pub(super) fn check_headers(
     path: &Path,
     length: u64,
+    wanted: &ImportOptions,
     mut read: impl FnMut(u64, u32) -> Outcome<Vec<u8>>,
 ) -> Outcome {
     let head = read(0, length.min(HEADER_BYTES).try_into().expect("headers are short"))?;
     let needed = stated_length(&head);
+    if needed == 0 && wanted.size.is_none() && wanted.sha256.is_none() {
+        let message = format!("{} has no partition table or file system that Paddock knows", path.display());
+        return Err(Problem::new(Kind::Invalid, "unknown_contents", message)
+            .because("nothing shows that it is a raw image, or that it is whole")
+            .next("give its checksum with --sha256, or its exact length with --size; or add --raw"));
+    }
     if length < needed {
         return Err(cut_short(path, format!("its partitions, volumes or file system need {needed} bytes")));
     }

@@ -5,8 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use paddock_admin_types::{Kind, Problem};
-use paddock_diff::Record;
+use paddock_diff::{Checksum, Record};
 use paddock_nbd_client::{self as nbd, Map, Mapper, Uri};
+use paddock_types::BLOCK_BYTES;
 use ring::digest::{Context, SHA256};
 
 use super::damage::check_headers;
@@ -38,11 +39,11 @@ impl Copier<'_> {
                     .because("it looks like a file of another format; if it only looks so, add --raw")
                     .next("tell the server the file's format, as with qemu-nbd --format"));
             }
-            check_headers(path, size, |offset, length| source.read(offset, length).map_err(failed))?;
+            check_headers(path, size, wanted, |offset, length| source.read(offset, length).map_err(failed))?;
         }
         // A checksum covers the holes too.
         let ranges = if wanted.sha256.is_none() { data_of(&uri, &source) } else { None };
-        let ranges = ranges.unwrap_or_else(|| Vec::from([0..size; 1]));
+        let (ranges, mut checksum) = (in_blocks(ranges, size), Checksum::default());
 
         let imported = self.fill_new_disk(name, &self.new_image(size), |disk, _| {
             let (mut writer, bar) = (disk.bulk_writer(), self.progress(format!("importing {name}")));
@@ -52,6 +53,7 @@ impl Copier<'_> {
                 if let Some((_, hashed)) = &mut hashed {
                     hashed.update(piece);
                 }
+                checksum.include(offset, piece);
                 for run in runs(offset, piece) {
                     bytes += data_bytes(&run);
                     if let Record::Data { offset, data } = run {
@@ -63,11 +65,51 @@ impl Copier<'_> {
             };
             source.read_ranges(&ranges, write).map_err(failed)??;
             writer.finish().map_err(nbd_error)?;
-            hashed.map_or(Ok(()), |(sha256, hashed)| sha256.check(path, hashed))?;
+            match hashed {
+                Some((sha256, hashed)) => sha256.check(path, hashed)?,
+                None => self.check_unchanged(text, &uri, &mut source, checksum)?,
+            }
             self.admin.finish_import(name, self.id.0).map(|()| bytes)
         })?;
         Ok(Imported { is_verified: wanted.sha256.is_some(), ..imported })
     }
+
+    /// Reads the source a second time, since nothing else shows that something has written to it meanwhile.
+    fn check_unchanged(&self, text: &str, uri: &Uri, source: &mut nbd::Client, copied: Checksum) -> Outcome {
+        let ranges = in_blocks(data_of(uri, source), source.export().size);
+        let (mut checksum, bar) = (Checksum::default(), self.progress(format!("reading {text} again")));
+        bar.add_steps(ranges.iter().map(|range| range.end - range.start).sum());
+        let add = |offset, piece: &[u8]| {
+            checksum.include(offset, piece);
+            bar.advance(piece.len() as u64);
+            interrupt::check()
+        };
+        source.read_ranges(&ranges, add).map_err(source_error(text))??;
+        if checksum != copied {
+            return Err(Problem::new(
+                Kind::Conflict,
+                "file_changed",
+                format!("{text} has changed during the import"),
+            )
+            .next("let whatever writes it finish, or stop its VM, and import it again"));
+        }
+        Ok(())
+    }
+}
+
+/// Widens the ranges to whole blocks, so that a checksum does not depend on them. `None` stands for all of the export.
+fn in_blocks(ranges: Option<Vec<Range<u64>>>, size: u64) -> Vec<Range<u64>> {
+    const BLOCK: u64 = BLOCK_BYTES as u64;
+    let mut widened = Vec::<Range<u64>>::new();
+    for range in ranges.unwrap_or_else(|| Vec::from([0..size; 1])) {
+        let start = range.start - range.start % BLOCK;
+        let end = range.end.checked_next_multiple_of(BLOCK).map_or(size, |end| end.min(size));
+        match widened.last_mut() {
+            Some(last) if last.end >= start => last.end = end,
+            _ => widened.push(start..end),
+        }
+    }
+    widened
 }
 
 /// `None` if the server cannot say where the data is, or only on a second connection that it does not offer.

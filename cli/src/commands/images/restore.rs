@@ -82,7 +82,7 @@ impl Copier<'_> {
             None if is_backup => Err(bad_backup(DiffError::Foreign)),
             None => {
                 if !is_raw {
-                    check_before_copying(input, &head, size)?;
+                    check_before_copying(input, &head, wanted)?;
                 }
                 self.check_file(input, sha256)?;
                 let imported = self.import_image(input, stream, name, wanted)?;
@@ -152,8 +152,9 @@ impl Copier<'_> {
         input: &Input,
         mut stream: impl Read,
         name: &str,
-        &ImportOptions { raw, size, sha256, .. }: &ImportOptions,
+        wanted: &ImportOptions,
     ) -> Outcome<Imported> {
+        let &ImportOptions { raw, size, sha256, .. } = wanted;
         let path = input.path.display();
         let Some(size) = size.or(input.length) else {
             return Err(Problem::new(
@@ -197,7 +198,7 @@ impl Copier<'_> {
                 }
                 sha256.zip(hashed).map_or(Ok(()), |(sha256, hashed)| sha256.check(input.path, hashed))?;
                 if !raw {
-                    check_headers(input.path, size, |offset, length| {
+                    check_headers(input.path, size, wanted, |offset, length| {
                         disk.read(offset, length).map_err(nbd_error)
                     })?;
                 }
@@ -578,7 +579,8 @@ fn bad_backup(error: DiffError) -> Problem {
 }
 
 /// Of a pipe only the `head` is known so far, and its other headers are checked once they are on the disk.
-fn check_before_copying(input: &Input, head: &[u8], size: Option<u64>) -> Outcome {
+fn check_before_copying(input: &Input, head: &[u8], wanted: &ImportOptions) -> Outcome {
+    let size = wanted.size;
     let Some(length) = input.length else {
         let needed = stated_length(head);
         return match size {
@@ -588,7 +590,7 @@ fn check_before_copying(input: &Input, head: &[u8], size: Option<u64>) -> Outcom
             _ => Ok(()),
         };
     };
-    check_headers(input.path, length, |offset, length| input.read_at(offset, length))?;
+    check_headers(input.path, length, wanted, |offset, length| input.read_at(offset, length))?;
     if size.is_none() && !length.is_multiple_of(512) {
         return Err(cut_short(input.path, "it ends within a sector".into()));
     }

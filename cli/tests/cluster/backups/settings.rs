@@ -112,7 +112,7 @@ fn a_disk_comes_back_in_its_pool_or_the_one_that_is_named_and_else_in_the_defaul
     let script = "paddock disk create db 4M --pool slow; paddock disk export db - | cat > db.full
         paddock disk import db.full same; paddock disk import db.full named --pool default
         ! paddock disk import db.full mistyped --pool slwo || exit 1
-        head -c 1M /dev/zero > image.raw; paddock disk import image.raw image --pool slow";
+        head -c 1M /dev/zero > image.raw; paddock disk import --raw image.raw image --pool slow";
     succeed(&mut bash(&rig, script));
     let pool_of = |rig: &Rig, name| rig.admin().disk(name).unwrap().pool;
     assert_eq!(["same", "named", "image"].map(|name| pool_of(&rig, name)), ["slow", "default", "slow"]);

@@ -835,7 +835,7 @@ fn cluster() -> Rig {
         rig.offer_vhost(gateway, "");
     }
     Reader::write_files(rig.dir());
-    rig.run(&format!("disk import {} vm", rig.dir().join("image").display()));
+    rig.run(&format!("disk import --raw {} vm", rig.dir().join("image").display()));
     rig.run("disk create idle 4M");
     rig
 }

@@ -21,10 +21,10 @@ fn an_image_of_ceph_is_copied_ahead_and_topped_up_from_files_and_from_pipes() {
     for (disk, copy) in [("file", by_file as fn(&Rig, &str, &str, &str) -> Command), ("pipe", by_pipe)] {
         let rig = small_cluster(1);
         succeed(&mut copy(&rig, "import", "monday.diff", disk));
-        succeed(&mut copy(&rig, "apply", "tuesday.diff", disk));
+        succeed(&mut copy(&rig, "apply --force", "tuesday.diff", disk));
         run(&rig, &format!("disk grow {disk} 20M"));
         for diff in ["wednesday.diff", "head.diff"] {
-            succeed(&mut copy(&rig, "apply", diff, disk));
+            succeed(&mut copy(&rig, "apply --force", diff, disk));
         }
         assert_is_the_image(&rig, disk);
     }
@@ -34,20 +34,26 @@ fn an_image_of_ceph_is_copied_ahead_and_topped_up_from_files_and_from_pipes() {
 fn a_diff_of_ceph_that_may_be_another_image_s_is_refused() {
     let rig = small_cluster(1);
     succeed(&mut by_file(&rig, "import", "monday.diff", "vm"));
-    for (other, size) in [("twin", "12M"), ("small", "4M")] {
-        run(&rig, &format!("disk create {other} {size}"));
-        run(&rig, &format!("disk snapshot {other} monday"));
-        let before = sum_of(&rig, other);
+    let before = sum_of(&rig, "vm");
 
-        let said = complaint_of(&mut by_pipe(&rig, "apply", "tuesday.diff", other));
+    // The other image need not have been imported.
+    let said = complaint_of(&mut by_pipe(&rig, "apply", "tuesday.diff", "vm"));
 
-        assert!(said.contains(&format!("may not be for {other}")), "{said}");
-        assert_eq!(sum_of(&rig, other), before);
+    assert!(said.contains("is not named after vm"), "{said}");
+    assert_eq!(sum_of(&rig, "vm"), before);
+    run(&rig, "disk create small 4M");
+    run(&rig, "disk snapshot small monday");
+    let said = complaint_of(&mut by_pipe(&rig, "apply --force", "tuesday.diff", "small"));
+    assert!(said.contains("may not be for small"), "{said}");
+
+    let diff = [&b"rbd diff v1\nf\x04\0\0\0vm.as"[..], &(12_u64 << 20).to_le_bytes(), b"e"].concat();
+    fs::write(rig.dir().join("diff"), diff).unwrap();
+    run(&rig, "disk create v 12M");
+    for disk in ["v", "vm"] {
+        run(&rig, &format!("disk snapshot {disk} vm.a"));
     }
-    // Growing the wrong disk does not make the diff fit.
-    run(&rig, "disk grow small 12M");
-    assert!(complaint_of(&mut by_file(&rig, "apply", "tuesday.diff", "small")).contains("as well"));
-
+    assert!(refusal(&rig, "disk apply diff v").contains("is not named after v"));
+    run(&rig, "disk apply diff vm");
     succeed(&mut by_file(&rig, "apply --force", "tuesday.diff", "vm"));
     assert_eq!(sum_of(&rig, "vm"), sum_in_ceph("vm@2026-01-06T10:00"));
 }
@@ -98,8 +104,8 @@ fn an_import_of_ceph_s_snapshots_is_unfinished_between_them_and_leaves_nothing_i
 fn a_diff_of_ceph_that_does_not_fit_or_is_cut_short_changes_nothing() {
     let rig = small_cluster(1);
     succeed(&mut by_file(&rig, "import", "monday.diff", "vm"));
-    succeed(&mut by_file(&rig, "apply", "tuesday.diff", "vm"));
-    let refused = |diff| complaint_of(&mut by_file(&rig, "apply", diff, "vm"));
+    succeed(&mut by_file(&rig, "apply --force", "tuesday.diff", "vm"));
+    let refused = |diff| complaint_of(&mut by_file(&rig, "apply --force", diff, "vm"));
     assert!(refused("head.diff").contains("no such snapshot"));
     assert!(refused("tuesday.diff").contains("may have been applied already"));
     assert!(refused("monday.diff").contains("--from-snap"));
@@ -113,14 +119,16 @@ fn a_diff_of_ceph_that_does_not_fit_or_is_cut_short_changes_nothing() {
     shell(&rig, &format!("head -c -1 {FILES}/wednesday.diff > cut"));
     let cut = rig.dir().join("cut");
     for copy in [by_file, by_pipe] {
-        assert!(complaint_of(&mut copy(&rig, "apply", cut.to_str().unwrap(), "vm")).contains("cut short"));
+        assert!(
+            complaint_of(&mut copy(&rig, "apply --force", cut.to_str().unwrap(), "vm")).contains("cut short")
+        );
     }
     assert_eq!(sum_of(&rig, "vm"), grown);
 
-    succeed(&mut by_file(&rig, "apply", "wednesday.diff", "vm"));
+    succeed(&mut by_file(&rig, "apply --force", "wednesday.diff", "vm"));
     assert!(refused("shrunk.diff").contains("has shrunk"));
     shell(&rig, &format!("head -c -1 {FILES}/head.diff > cut"));
-    assert!(refusal(&rig, "disk apply cut vm").contains("cut short"));
+    assert!(refusal(&rig, "disk apply cut vm --force").contains("cut short"));
     assert_eq!(sum_of(&rig, "vm"), sum_in_ceph("vm@wednesday"));
 }
 
@@ -159,12 +167,30 @@ fn an_image_of_any_format_comes_in_through_qemu_nbd() {
 }
 
 #[test]
+fn an_nbd_export_that_is_written_during_its_import_leaves_no_disk() {
+    let rig = cluster_with_an_image();
+    shell(&rig, "truncate --size 64M guest.raw");
+    let (_server, uri) = serve(&rig, "guest", "--format raw --shared 2 guest.raw");
+    rig.pause(&["g1"]).unwrap();
+    let import = rig.command(&format!("disk import {uri} vm")).stderr(Stdio::piped()).spawn().unwrap();
+    until("the disk is made", || rig.attempt("disk info vm").status.success());
+
+    // The import has already learnt that this is a hole.
+    shell(&rig, "printf late | dd of=guest.raw bs=1M seek=60 conv=notrunc");
+    rig.resume(&["g1"]).unwrap();
+
+    let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("has changed during the import"), "{said}");
+    assert_eq!(names(&rig), [""; 0]);
+}
+
+#[test]
 fn the_holes_of_a_huge_export_are_not_read() {
     let rig = small_cluster(1);
     shell(&rig, "qemu-img create -f qcow2 huge 32T && qemu-io -c 'write -P 7 31T 4k' huge");
     let (_server, uri) = serve(&rig, "huge", "--format qcow2 --shared 2 huge");
 
-    run(&rig, &format!("disk import {uri} vm"));
+    run(&rig, &format!("disk import {uri} vm --raw"));
 
     assert_eq!(rig.client("vm").read(31 << 40, 4096).unwrap(), [7; 4096]);
 }

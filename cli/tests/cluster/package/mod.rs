@@ -186,7 +186,7 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
     let [mut source, mut destination] =
         [("source", ""), ("destination", "-S -incoming unix:migration")].map(|(name, arguments)| {
             let socket = format!("/run/paddock/vhost/{name}");
-            host.run(&format!("paddock disk import image {name} && touch {socket}"));
+            host.run(&format!("paddock disk import --raw image {name} && touch {socket}"));
             host.run(&format!("until test -S {socket}; do sleep 0.1; done"));
             if !arguments.is_empty() {
                 host.run(&format!("paddock disk admit {name}"));

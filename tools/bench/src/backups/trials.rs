@@ -67,7 +67,7 @@ impl<'a> Trials<'a> {
         let rate = self.args.disk_size as f64 / MIB / self.cost(&zeroes)?.0;
         self.results.add("dd of zeroes to such a file, % of the peak", 100.0 * rate / peak.read, None);
         self.paddock.shell("rm zeroes")?;
-        self.time_copy("import from a file", "paddock disk import vm.raw copy", peak.write)?;
+        self.time_copy("import from a file", "paddock disk import --raw vm.raw copy", peak.write)?;
         self.paddock
             .shell("rm vm.raw; paddock disk snapshot copy sunday; paddock disk apply first.diff copy")?;
 
@@ -128,7 +128,7 @@ impl<'a> Trials<'a> {
             ("huge disk: diff of one block, s", "export vm@tuesday diff --since monday", Some(AtMost(1.0))),
             ("huge disk: applying it, s", "apply diff copy", None),
             ("huge disk: export, s", "export copy@tuesday vm.raw", None),
-            ("huge disk: import, s", "import vm.raw restored", None),
+            ("huge disk: import, s", "import --raw vm.raw restored", None),
             ("huge disk: flattening a clone, s", "flatten flat", None),
         ] {
             let (seconds, _) = self.cost(&format!("paddock disk {line}"))?;
