@@ -70,13 +70,15 @@ pub enum Feature {
     Successions,
     /// Further nodes form a second pool, which has some of the disks and clones, and may fail as a whole.
     Pools,
+    /// An upgrade begins in the format of release 0.4.0 instead.
+    LastRelease,
 }
 
 impl Feature {
     /// The feature is on in one seed out of this many. The rare features are those that take long to simulate.
     fn rarity(self) -> u32 {
         match self {
-            Self::Snapshots | Self::Reconnection | Self::Catalogue => 2,
+            Self::Snapshots | Self::Reconnection | Self::Catalogue | Self::LastRelease => 2,
             Self::HotBlock | Self::Limits | Self::SmallScheduler | Self::ManyDrives => 3,
             Self::SmallStores | Self::Waves | Self::Copies | Self::UnreadablePages | Self::Upkeep => 4,
             Self::Streams | Self::WholeDevices | Self::MixedAims => 10,

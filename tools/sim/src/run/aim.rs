@@ -56,9 +56,8 @@ impl Aim {
         for aim in &aims {
             aim.shape(setup, rng);
         }
-        // At the pace of a run's short lease, the probes of more nodes than this are enough to fill the slow link.
-        if aims.contains(&Self::SteadyLoad) && asked != Some(Self::SteadyLoad) && setup.nodes > 7 {
-            setup.tunings.gateway.probe_interval = Tunings::default().gateway.probe_interval;
+        if aims.contains(&Self::SteadyLoad) && asked != Some(Self::SteadyLoad) {
+            setup.tunings.pace_probes_for(setup.nodes);
         }
         aims
     }

@@ -66,6 +66,7 @@ impl Run {
             return Ok(());
         }
         let (disk, size) = (self.workload.disks[0].id.expect("every disk is open"), BLOCK_BYTES as u64);
+        self.slow_probes_down()?;
         self.world.command_anywhere(Command::LimitDisk { disk, limits: Limits::default() });
         self.world.command_anywhere(Command::create_disk(BUSY_DISK, size));
         self.advance(self.world.now() + self.world.lease())?;
@@ -78,6 +79,20 @@ impl Run {
         self.world.totals.add_work(Work::EpochsBesideSlowLinks, epochs.try_into().expect("runs are short"));
         self.world.network.heal();
         self.settle(Self::unsteady)
+    }
+
+    /// Gives a cluster that has grown large the real interval between probes. A process reads that as it starts.
+    fn slow_probes_down(&mut self) -> Result<(), Violation> {
+        let nodes = self.world.nodes().count();
+        if self.slow_lane() == Some(Lane::Guest) && self.world.setup.tunings.pace_probes_for(nodes) {
+            for host in Vec::from_iter(self.world.running()) {
+                self.world.stop(host, Ending::Kill);
+                self.world.start(host)?;
+                self.advance(self.world.now() + self.world.lease())?;
+                self.settle(Self::unsteady)?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps a gateway's link full, so that its round trips take longer than the usual gap between epochs.

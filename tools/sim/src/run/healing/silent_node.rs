@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use paddock_membership::{Disk, MemberState, Standing, State};
-use paddock_types::Time;
+use paddock_membership::{Disk, MemberState, Seat, Slot, Standing, State};
+use paddock_types::{SlotId, Time};
 
 use super::{TIMEOUT_LEASES, blocks_of, changes_part_of, reads_versions, slots_of, time_to_serve_pending};
 use crate::check::{Progress, Violation};
@@ -60,14 +60,16 @@ impl Run {
                 self.world.totals.add_work(Work::HungTrialsRepeated, 1);
                 self.serve_while_hung(hung)
             }
-            // An accepted loss may leave a seat vacant until the operator releases a drive. The hung replica is then the
-            // second that cannot be reached (promise 4). So the trial is made once more after the seat has been filled,
+            // An accepted loss keeps a drive from all its seats until the operator releases it. The hung replica is then the
+            // second that cannot be reached (promise 4). So the trial is made once more after those seats have been filled,
             // and nothing excuses a second failure.
             Err(Violation::WaitedForDetection { .. })
                 if self.awaits_only(hung, |it| awaits_given_up_seat(&self.world, it, hung)) =>
             {
                 self.world.suspend(hung, Thread::ALL, self.world.now());
-                self.settle(|run| run.unfilled_after_loss().or_else(|| run.unreconciled_after_loss()))?;
+                let slots = self.world.head().slots().map(|(id, _)| id);
+                let short = BTreeSet::from_iter(slots.filter(|&id| lacks_given_up_drive(&self.world, id)));
+                self.settle(|run| run.unfilled(&short).or_else(|| run.unreconciled_after_loss()))?;
                 self.world.totals.add_work(Work::HungTrialsRepeated, 1);
                 self.serve_while_hung(hung)
             }
@@ -75,11 +77,12 @@ impl Run {
         }
     }
 
-    /// Describes a slot in which a loss was accepted, and that still has a seat that nobody holds.
-    fn unfilled_after_loss(&self) -> Option<String> {
+    /// Describes one of these slots that still has a seat which no running drive holds.
+    fn unfilled(&self, slots: &BTreeSet<SlotId>) -> Option<String> {
         let head = self.world.head();
-        let is_short = |id| head.slot(id).is_some_and(|slot| slot.holders().count() < slot.seats.len());
-        let (id, _) = head.slots().find(|&(id, _)| self.world.has_accepted_loss(id) && is_short(id))?;
+        let is_short =
+            |slot: Slot| slot.holders().filter(|&it| head.is_present(it)).count() < slot.seats.len();
+        let id = slots.iter().find(|&&id| head.slot(id).is_some_and(is_short))?;
         Some(format!("slot {id} has a vacant seat"))
     }
 
@@ -280,15 +283,25 @@ fn awaits_reconciliation(world: &World, disk: &Disk, silent: HostId) -> bool {
         && world.guests.pending.values().any(|it| it.disk == disk.id && reads_versions(world, it))
 }
 
-/// Whether the disk has a request in a slot whose loss was accepted, where `silent` holds one seat and another is vacant
-/// because its drive is out. That request holds up any later one.
+/// Whether an accepted loss keeps a drive from its seat in the slot.
+fn lacks_given_up_drive(world: &World, id: SlotId) -> bool {
+    let head = world.head();
+    let is_kept_out = |seat: &Seat| {
+        head.is_out(seat.drive)
+            && (head.awaits_release(seat.drive)
+                || (world.has_accepted_loss(id) && seat.standing == Standing::Vacant))
+    };
+    head.slot(id).is_some_and(|slot| slot.seats.iter().any(is_kept_out))
+}
+
+/// Whether the disk has a request in a slot that lacks a given-up drive, and has no two holders that answer. That request
+/// holds up any later one.
 fn awaits_given_up_seat(world: &World, disk: &Disk, silent: HostId) -> bool {
     let head = world.head();
+    let answers = |drive| head.is_present(drive) && world.host_with(drive) != silent;
     let is_short = |id| {
-        head.slot(id).filter(|_| world.has_accepted_loss(id)).is_some_and(|slot| {
-            slot.holders().any(|drive| world.host_of(drive.host()) == silent)
-                && slot.seats.iter().any(|seat| seat.standing == Standing::Vacant && head.is_out(seat.drive))
-        })
+        lacks_given_up_drive(world, id)
+            && head.slot(id).is_some_and(|slot| !slot.replica_set().has_enough_copies(answers))
     };
     world.guests.pending.values().any(|it| it.disk == disk.id && slots_of(world, it, disk).any(is_short))
 }

@@ -449,7 +449,9 @@ impl Vms {
         let (sent_as, Request { tag, writes, .. }) = (self.draw_tag(), self.clients[&id].requests[&block]);
         let disk = &mut self.disks[disk];
         let view = world.host(host).process.as_ref().and_then(|process| process.gateway_view.as_ref());
-        let slot = view.and_then(|view| view.disk_named(&disk.name)).map(|it| locate(it, block).0.slot);
+        // A successor takes requests before it has a view.
+        let named = view.map_or_else(|| world.head().disk_named(&disk.name), |it| it.disk_named(&disk.name));
+        let slot = named.map(|it| locate(it, block).0.slot);
         let attempt = disk.continuity.send(role.guest().unwrap_or(at), at, tag, block);
         let offset = block * BLOCK_BYTES as u64;
         let io = if writes {
