@@ -58,7 +58,10 @@ impl Batch {
                 continue;
             }
             let incoming_replica = step.incoming_replica;
-            if state.is_lost(slot) || !state.is_wanted(step) {
+            if state.is_lost(slot)
+                || !state.is_wanted(step)
+                || must_keep_seat(state, slot, step.outgoing_replica)
+            {
                 steps.call_off.push((slot, epoch));
             } else if !is_reported && space.is_oversized(slot, incoming_replica) {
                 steps.call_off.push((slot, epoch));
@@ -257,10 +260,7 @@ impl Batch {
         }
         // Prefer to replace a replica that is absent or has no seat, which gains the slot a copy.
         replicas.sort_by_key(|&drive| state.is_source(drive, slot));
-        // Moving a running holder ends no stall. Beside a seat that nobody holds, every quorum would then need the incoming drive.
-        let has_unheld_seat = state.slot(slot).is_some_and(|it| it.holders().count() < it.seats.len());
-        let must_stay =
-            |drive| (has_unheld_seat && state.is_source(drive, slot)) || self.spared.contains(&drive);
+        let must_stay = |drive| must_keep_seat(state, slot, drive) || self.spared.contains(&drive);
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()
@@ -277,6 +277,12 @@ impl Batch {
             self.add(state, step);
         }
     }
+}
+
+/// Moving a running holder ends no stall. Beside a seat that nobody holds, every quorum would then need the incoming drive.
+/// So no such move is opened, and one that began while the holder was away is called off.
+fn must_keep_seat(state: &State, slot: SlotId, drive: DriveId) -> bool {
+    state.is_source(drive, slot) && state.slot(slot).is_some_and(|it| it.holders().count() < it.seats.len())
 }
 
 /// Slots that lack a copy may go beyond the limits.

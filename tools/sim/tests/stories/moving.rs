@@ -189,6 +189,24 @@ fn the_last_running_holder_of_a_stalled_slot_is_not_moved() {
 }
 
 #[test]
+fn a_move_beside_a_vacant_seat_is_called_off_when_its_outgoing_replica_returns() {
+    let (mut cluster, guest, block) = monday(seven_nodes().without_spares());
+    let replicas @ [leaving, _, levelled] = cluster.replicas(block);
+    cluster.stop(levelled, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    cluster.stop(leaving, Ending::Goodbye);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&replicas));
+    cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&replicas), &replicas);
+    set_intent(&mut cluster, leaving, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
+
+    cluster.start(leaving);
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
 fn a_node_that_is_being_removed_admits_no_new_guest_and_lets_an_earlier_one_reconnect() {
     let mut cluster = seven_nodes().start();
     let [block, other] = ["web-1", "web-2"].map(|name| cluster.create_disk(name));
