@@ -15,6 +15,16 @@ use crate::{ONE_WRITER, Revocation};
 use paddock_topology::GatewayProcess;
 
 impl Change<'_> {
+    /// Makes the reports void that are still on their way. One from before [`ONE_WRITER`] does not say whether a hypervisor has
+    /// the token, and would record a running guest as another program. Its gateway then reports again.
+    pub fn void_reports_on_tokens(&mut self) {
+        let with_tokens =
+            self.state.disks().filter(|it| it.ownership.attachments().any(|it| it.key.is_token()));
+        for id in Vec::from_iter(with_tokens.map(|disk| disk.id)) {
+            self.disk_mut(id).ownership_changed = self.state.position;
+        }
+    }
+
     /// Call it when the format has risen to that of [`ONE_WRITER`].
     pub fn convert_owners(&mut self) {
         if self.state.lost_guests.is_none() {

@@ -400,3 +400,38 @@ fn a_take_over_during_a_migration_takes_the_disk_from_both_sides() {
         assert_eq!(cluster.read(next, block), "monday");
     }
 }
+
+/// The gateway's report of the reconnection is made in format 3, and is ordered after the rise.
+fn reconnect_as_the_format_rises(format: Format) {
+    let (mut cluster, _, block, _) = guest_that(Shows::Token, Sim::new().in_format_3());
+    let (there, nodes) = (cluster.gateway(2), cluster.nodes());
+    let key = token_in(cluster.issue(there, block, Role::Standby), 2);
+    let guest = cluster.load_guest(key, there, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
+    restart(&mut cluster, there);
+    cluster.run_for(cluster.lease());
+    let report = cluster.intercept(Traffic::Events, &[there], &nodes);
+    cluster.begin_reconnect(guest, "web-1");
+    cluster.run_for(MOMENT);
+    cluster.stop(there, Ending::Kill);
+    cluster.propose_as_node(nodes[0], Event::RaiseFormat(format));
+    cluster.wait_until(|cluster| cluster.state().format() == format);
+    cluster.release(report);
+    cluster.run_for(MOMENT);
+
+    cluster.launch(there);
+    let guest = cluster.load_guest(key, there, "web-1").expect("the guest is refused");
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_guest_that_has_migrated_in_keeps_its_disk_if_it_reconnects_as_the_format_rises() {
+    reconnect_as_the_format_rises(Format::FIFTH);
+}
+
+#[test]
+fn a_guest_that_has_migrated_in_keeps_its_disk_if_it_reconnects_as_the_format_rises_only_to_4() {
+    paddock_known_issue::expect_failure("the guest is refused", || {
+        reconnect_as_the_format_rises(Format::FOURTH)
+    });
+}
