@@ -2,11 +2,12 @@
 //!
 //! One *quorum* of replicas follows the log late, and serves while a majority of the grantors that it knows of has
 //! answered it. The grantors follow the log late too, for any length of time, since they need not be voters. The leader
-//! can always commit. Time passes in ticks. There are two promises:
+//! can always commit. Time passes in ticks. There are three promises:
 //!
 //! - The quorum never serves under an epoch older than the one before the latest. Quorums of those two always meet.
 //!   Its own departure does not count as the latest, since that epoch does not wait for it.
 //! - Once a take-over is confirmed, the quorum serves only if it has installed that.
+//! - If epochs wait for pledges, as from format 5 on, the quorum stops within a lease of an epoch that it lacks.
 
 use clap::ValueEnum;
 use fastrand::Rng;
@@ -34,6 +35,14 @@ pub enum Flaw {
     ChangesOvertakeDepartures,
     /// A logged suspicion counts as the end of a lease.
     SuspicionEndsLease,
+    /// An epoch needs no pledges.
+    NoPledges,
+    /// One pledge is enough.
+    TooFewPledges,
+    /// The leader still counts a pledge after it has logged another entry.
+    PledgesAreKept,
+    /// A grantor that has restarted catches up without an entry of its own.
+    RecoveryNeedsNoEntry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +57,8 @@ enum Entry {
     TakeOver,
     /// The host becomes a grantor, or ceases to be one.
     Toggle(usize),
+    /// A restarted grantor's own proposal.
+    Recovery,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +72,10 @@ struct Host {
     remembered: u8,
     /// The most that it has told the leader.
     said_settled: usize,
+    /// Its answers count only for a quorum that has so many entries.
+    pledged: usize,
+    /// The leader has its pledge for the next entry.
+    has_pledged: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +84,7 @@ enum Step {
     Install(Hosts),
     Answer(Hosts),
     Report(Hosts),
+    Pledge(Hosts),
     Restart(usize, usize),
     Recover(usize),
     QuorumInstalls(usize),
@@ -93,22 +109,25 @@ struct World {
     barrier: Option<(usize, u8)>,
     is_take_over_confirmed: bool,
     has_forgotten_a_grant: bool,
+    has_pledges: bool,
+    /// For each entry, how many ticks ago it was committed.
+    ages: Vec<u8>,
 }
 
 /// The first of the seeds that breaks a promise, with its steps.
 pub fn search(seeds: std::ops::Range<u64>, flaw: Option<Flaw>) -> Option<(u64, String)> {
-    seeds.into_iter().find_map(|seed| Some((seed, run(seed, flaw)?)))
+    seeds.into_iter().find_map(|seed| Some((seed, run(seed, flaw, false).or_else(|| run(seed, flaw, true))?)))
 }
 
-fn run(seed: u64, flaw: Option<Flaw>) -> Option<String> {
+fn run(seed: u64, flaw: Option<Flaw>, has_pledges: bool) -> Option<String> {
     let mut rng = Rng::with_seed(seed);
-    let (mut world, mut steps) = (World { flaw, ..World::default() }, Vec::new());
+    let (mut world, mut steps) = (World { flaw, has_pledges, ..World::default() }, Vec::new());
     // A run has changes of the grantors or restarts, since one restart is allowed for only in an even number.
     let has_changes = rng.bool();
     let cut = rng.u8(..);
     for _ in 0..STEPS {
         let hosts = [u8::MAX, cut, !cut, rng.u8(..)][rng.usize(..4)];
-        let step = match rng.u8(..20) {
+        let step = match rng.u8(..if has_pledges { 23 } else { 20 }) {
             0..3 => Step::Tick,
             3..5 => Step::Install(hosts),
             5..8 => Step::Answer(hosts),
@@ -121,7 +140,8 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Option<String> {
             14 | 15 => Step::Commit(Entry::Barrier),
             16 | 17 => Step::Commit(if rng.bool() { Entry::Handover } else { Entry::Leave }),
             18 => Step::Commit(if rng.bool() { Entry::TakeOver } else { Entry::Suspect }),
-            _ => Step::ConfirmTakeOver,
+            19 => Step::ConfirmTakeOver,
+            _ => Step::Pledge(hosts),
         };
         if world.take(step).is_some() {
             steps.push(step);
@@ -191,15 +211,23 @@ impl World {
                     }
                 }
             }
+            Step::Pledge(hosts) => {
+                for host in each(hosts) {
+                    (self.hosts[host].pledged, self.hosts[host].has_pledged) = (head + 1, true);
+                }
+            }
             Step::Restart(host, lost) => {
                 let host = &mut self.hosts[host];
                 require(host.remembered == 0 || !self.has_forgotten_a_grant)?;
                 self.has_forgotten_a_grant |= host.remembered > 0;
                 (host.installed, host.remembered) = (host.installed.saturating_sub(lost), 0);
-                host.is_restarting = true;
+                (host.is_restarting, host.pledged) = (true, 0);
             }
             Step::Recover(host) => {
-                (self.hosts[host].installed, self.hosts[host].is_restarting) = (head, false)
+                if self.has_pledges && !self.has(Flaw::RecoveryNeedsNoEntry) {
+                    self.commit(Entry::Recovery)?;
+                }
+                (self.hosts[host].installed, self.hosts[host].is_restarting) = (self.log.len(), false);
             }
             Step::QuorumInstalls(count) => self.quorum_installed = head.min(self.quorum_installed + count),
             Step::Accuse => {
@@ -225,6 +253,7 @@ impl World {
                 (host.granted.saturating_sub(1), host.remembered.saturating_sub(1));
         }
         self.lease = self.lease.saturating_sub(1);
+        self.ages.iter_mut().for_each(|age| *age += 1);
         if let Some((position, waited)) = self.barrier
             && (self.is_settled(position) || self.has(Flaw::WaitBeginsAtCommit))
         {
@@ -232,10 +261,12 @@ impl World {
         }
     }
 
-    /// An answer counts only for a quorum that has installed all that the grantor has.
+    /// An answer counts only for a quorum that has installed all that the grantor has, or has pledged to wait for.
     fn answer(&mut self, host: usize) {
-        let Host { installed, is_restarting, .. } = self.hosts[host];
-        if installed <= self.quorum_installed && (!is_restarting || self.has(Flaw::RestartedGrantorGrants)) {
+        let Host { installed, is_restarting, pledged, .. } = self.hosts[host];
+        if installed.max(pledged) <= self.quorum_installed
+            && (!is_restarting || self.has(Flaw::RestartedGrantorGrants))
+        {
             self.hosts[host].granted = LEASE_TICKS;
             if self.departure().is_none_or(|departure| installed < departure) {
                 self.hosts[host].remembered = LEASE_TICKS;
@@ -257,8 +288,10 @@ impl World {
                 require(self.is_settled(barrier) || is_skipped)?;
                 let has_confirmed = self.quorum_installed >= barrier;
                 require(has_confirmed || self.counts_as_gone() || leaves || waited >= LEASE_TICKS)?;
+                require(!self.has_pledges || self.has_enough_pledges())?;
                 self.barrier = None;
             }
+            Entry::Recovery => {}
             Entry::TakeOver | Entry::Suspect => require(!self.log.contains(&entry))?,
             Entry::Toggle(host) => {
                 let last = self.position_of(|it| matches!(it, Entry::Toggle(_))).unwrap_or(0);
@@ -269,7 +302,19 @@ impl World {
             }
         }
         self.log.push(entry);
+        self.ages.push(0);
+        if !self.has(Flaw::PledgesAreKept) {
+            self.hosts.iter_mut().for_each(|host| host.has_pledged = false);
+        }
         Some(())
+    }
+
+    fn has_enough_pledges(&self) -> bool {
+        match self.flaw {
+            Some(Flaw::NoPledges) => true,
+            Some(Flaw::TooFewPledges) => self.hosts.iter().any(|it| it.has_pledged),
+            _ => self.by_majority(self.log.len(), |it| it.has_pledged),
+        }
     }
 
     fn broken_promise(&self) -> Option<&'static str> {
@@ -279,6 +324,12 @@ impl World {
         let missed = Vec::from_iter(missed.filter(|it| matches!(it, Entry::Handover | Entry::Leave)));
         if matches!(missed[..], [_, .., Entry::Handover]) {
             return Some("the quorum serves two epochs late");
+        }
+        let mut lacked = self.log.iter().zip(&self.ages).skip(self.quorum_installed);
+        if self.has_pledges
+            && lacked.any(|(it, &age)| matches!(it, Entry::Handover | Entry::Leave) && age >= LEASE_TICKS)
+        {
+            return Some("the quorum serves an epoch that ended a lease ago");
         }
         let lacks_take_over = self.log[self.quorum_installed..].contains(&Entry::TakeOver);
         (self.is_take_over_confirmed && lacks_take_over).then_some("the quorum serves a host that was fenced")
