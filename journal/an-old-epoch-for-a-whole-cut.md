@@ -1,5 +1,7 @@
 # A quorum can serve the last epoch for a whole cut, and no answer is wrong
 
+*From format 5 on, [pledges](pledges.md) end such a quorum's leases. This entry holds for format 4.*
+
 ## The question
 
 A quorum that is cut off between a barrier and its epoch serves the last epoch. A lease used to bound that time. Since [grantors](grantors.md) renew leases without the voters, it has no bound if most of them are cut off too. Can a guest get a wrong answer by that, or lose a write?

@@ -25,6 +25,8 @@ A refusal that is made before a command is proposed changes no replay, so it nee
 | --- | --- |
 | A store is given up only on its own word that it is empty; a drive's life | topology |
 | A drive that a gateway has seen reverted has no proof | topology |
+| Ids of forced quorums and changed addresses | topology |
+| Epochs wait for the grantors' pledges | none; only messages |
 | A client ends only on evidence; tokens of saved guests; unseen writers | access |
 | Marked disks refuse new clients; recoveries that wait | catalogue, access |
 | A mirror's group as a record | catalogue |

@@ -147,3 +147,5 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A review of the tests that changed from 72b8e10f to a5422b00](review-after-72b8e10f.md)
 - [Tests that changed with learned addresses](learned-addresses.md)
 - [Tests that changed with unseen writers, whole take-overs and paused migrations](unseen-writers-and-take-overs.md)
+- [Changed checks: four mistakes that failed ten of 20,000 seeds](mistakes-of-the-healing-trials.md)
+- [Three stories of grantors that now run in format 4](pledges.md)

@@ -5,11 +5,14 @@
 //! confirmed it nor lost their leases are no quorum of any slot.
 //!
 //! If those nodes are dead, that slot has stalled anyway. So no fault that leaves every slot a quorum holds an epoch up.
+//!
+//! Nodes can still be cut off after that. So that their leases then end, the epoch's last step is to get *pledges* from most
+//! grantors. Those hold back every new lease until the log's next entry, which must therefore follow soon, epoch or not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_learner::liveness::{Attendance, heartbeat_interval};
+use paddock_learner::liveness::{Attendance, Barrier, epochs_need_pledges, heartbeat_interval};
 use paddock_membership::{Entry, Event, Proposal, State};
 use paddock_types::{NodeId, Position, Time};
 
@@ -23,6 +26,16 @@ pub(crate) struct EpochBarrier {
     wait: Option<Wait>,
     /// When the last epoch was let through, and how long its last barrier had taken.
     last_passed: (Time, Duration),
+    pledges: Option<Pledges>,
+}
+
+/// The last call for pledges.
+struct Pledges {
+    /// They are good only for the entry that follows this one.
+    last: Position,
+    /// The leader then gives up. Some grantors may have pledged, so this must come before the leases end.
+    until: Time,
+    are_given: bool,
 }
 
 struct Wait {
@@ -45,12 +58,34 @@ pub(crate) enum NextEntry {
     /// It must be appended now, and begin no epoch.
     Barrier,
     NoEpoch,
+    /// There must be none yet, since the grantors are being asked for pledges.
+    Delayed,
 }
 
 impl EpochBarrier {
     /// The barrier that the nodes are to confirm.
-    pub(crate) fn latest(&self) -> Option<Position> {
-        self.latest
+    pub(crate) fn latest(&self, state: &State) -> Option<Barrier> {
+        Some(Barrier { position: self.latest?, wants_pledges: self.open_pledges(state).is_some() })
+    }
+
+    fn open_pledges(&self, state: &State) -> Option<&Pledges> {
+        self.pledges.as_ref().filter(|it| it.last == state.position())
+    }
+
+    /// Until when no entry may be appended, unless the pledges come sooner.
+    pub(crate) fn delays_entries_until(&self, state: &State) -> Time {
+        self.open_pledges(state).filter(|it| !it.are_given).map_or(Time::ZERO, |it| it.until)
+    }
+
+    /// Asks for no more pledges. Returns whether leases may be waiting for the next entry.
+    pub(crate) fn end_pledges(&mut self, state: &State) -> bool {
+        self.pledges.take().is_some_and(|it| it.last == state.position())
+    }
+
+    pub(crate) fn pledged(&mut self, last: Position) {
+        if let Some(pledges) = self.pledges.as_mut().filter(|it| it.last == last) {
+            pledges.are_given = true;
+        }
     }
 
     pub(crate) fn holds_an_epoch(&self) -> bool {
@@ -74,6 +109,7 @@ impl EpochBarrier {
             self.wait = None;
             return NextEntry::MayBeginEpoch;
         }
+        let are_pledges_given = self.open_pledges(state).map(|it| it.are_given);
         if let Some(wait) = &mut self.wait {
             let asked = Some((state.position(), leaving.clone()));
             if wait.blocked == asked
@@ -84,8 +120,15 @@ impl EpochBarrier {
             }
             // Nodes that confirmed early in a long wait may have been cut off since.
             if now - wait.since < wait.allowance {
-                (self.last_passed, self.wait) = ((now, now - wait.since), None);
-                return NextEntry::MayBeginEpoch;
+                if !epochs_need_pledges(state) || are_pledges_given == Some(true) {
+                    (self.last_passed, self.wait) = ((now, now - wait.since), None);
+                    return NextEntry::MayBeginEpoch;
+                }
+                if are_pledges_given.is_none() {
+                    let until = (wait.since + wait.allowance).min(now + state.settings().lease / 2);
+                    self.pledges = Some(Pledges { last: state.position(), until, are_given: false });
+                    return NextEntry::Delayed;
+                }
             }
         }
         // A fixed allowance would starve the epochs of a slow cluster.

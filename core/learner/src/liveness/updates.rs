@@ -40,8 +40,16 @@ pub struct ControlUpdate {
     pub(crate) status: ProcessStatus,
     pub(crate) boots: KnownBoots,
     /// The latest that this node has logged, for as long as it leads.
-    pub(crate) barrier: Option<Position>,
+    pub(crate) barrier: Option<Barrier>,
     pub(crate) wants_heartbeat: bool,
+}
+
+/// An entry that the nodes are to confirm before an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Barrier {
+    pub position: Position,
+    /// The epoch waits only for the grantors' pledges, and is to follow the installed entry.
+    pub wants_pledges: bool,
 }
 
 /// From [`Liveness`] to the control machine of the same process.
@@ -59,6 +67,8 @@ pub enum LivenessUpdate {
     Evidence(Event),
     /// Only on the leader: which nodes lack its barrier.
     Attendance(Attendance),
+    /// Only on the leader: the entry after this one may begin an epoch.
+    Pledged(Position),
     /// An epoch waits until this node has installed the log up to here.
     Awaited(Position),
     /// The process was reverted together with its host's memory, and must exit.

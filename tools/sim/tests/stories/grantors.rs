@@ -9,12 +9,19 @@ use crate::{MOMENT, minutes, set_intent};
 
 /// So many nodes, of which four vote. The guest's block is on three of the others, and says "monday".
 fn monday_among(nodes: usize) -> (Cluster, Guest, Block) {
-    monday_apart_from_the_voters(
-        Sim::new().nodes(nodes).without_spares().tune(|it| it.consensus.most_voters = 4),
-    )
+    monday_apart_from_the_voters(with_four_voters(nodes))
 }
 
-fn monday_apart_from_the_voters(sim: Sim) -> (Cluster, Guest, Block) {
+/// The same while an upgrade is not complete. Epochs then wait for no pledges, so grantors that lack one go on granting.
+fn monday_in_format_4_among(nodes: usize) -> (Cluster, Guest, Block) {
+    monday_apart_from_the_voters(with_four_voters(nodes).in_format_4())
+}
+
+pub(crate) fn with_four_voters(nodes: usize) -> Sim {
+    Sim::new().nodes(nodes).without_spares().tune(|it| it.consensus.most_voters = 4)
+}
+
+pub(crate) fn monday_apart_from_the_voters(sim: Sim) -> (Cluster, Guest, Block) {
     let mut cluster = sim.start();
     let block = disk_apart_from(&mut cluster, &[]);
     let guest = cluster.open(cluster.gateway(1), block);
@@ -41,7 +48,7 @@ fn assert_served_at_once(cluster: &mut Cluster, guest: Guest, block: Block) {
     assert!(cluster.age() < asked + MOMENT / 3, "the guest has waited for {:?}", cluster.age() - asked);
 }
 
-fn keep_serving(cluster: &mut Cluster, guest: Guest, block: Block, leases: u32) {
+pub(crate) fn keep_serving(cluster: &mut Cluster, guest: Guest, block: Block, leases: u32) {
     for _ in 0..leases * 2 {
         assert_served_at_once(cluster, guest, block);
         cluster.run_for(cluster.lease() / 2);
@@ -61,7 +68,7 @@ fn has_installed(cluster: &Cluster, node: HostId, position: Position) -> bool {
 }
 
 /// Returns as soon as all these nodes have a barrier that follows that position.
-fn await_barrier(cluster: &mut Cluster, before: Position, nodes: &[HostId]) {
+pub(crate) fn await_barrier(cluster: &mut Cluster, before: Position, nodes: &[HostId]) {
     cluster.wait_until(|cluster| {
         nodes.iter().all(|&node| {
             let entries = cluster.control(node).unwrap().view().unwrap().entries_after(before);
@@ -192,7 +199,7 @@ fn voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take
 /// The cut ends for I/O before it ends for the log, so that the next guest reaches drives which lack its epoch.
 #[test]
 fn a_quorum_that_serves_the_last_epoch_with_most_grantors_loses_no_write_to_a_guest_of_the_next() {
-    let (mut cluster, guest, block) = monday_among(12);
+    let (mut cluster, guest, block) = monday_in_format_4_among(12);
     let (voters, epoch, leader) = (cluster.voters(), cluster.state().epoch(), cluster.leader().unwrap());
     let (other_gateway, [a, b, c]) = (cluster.gateway(2), cluster.replicas(block));
     let ahead = [&voters[..], &[other_gateway, c]].concat();
@@ -256,7 +263,7 @@ fn renew_the_leases_of_two_that_have_left(cluster: &mut Cluster, guest: Guest, b
 
 #[test]
 fn a_take_over_waits_for_leases_that_were_granted_to_nodes_which_had_left() {
-    let (mut cluster, guest, block) = monday_among(14);
+    let (mut cluster, guest, block) = monday_in_format_4_among(14);
     let log = renew_the_leases_of_two_that_have_left(&mut cluster, guest, block);
     cluster.command(Command::TakeOver { disk: block.disk });
     cluster.run_for(cluster.lease() * 2);
@@ -277,7 +284,7 @@ fn a_take_over_waits_for_leases_that_were_granted_to_nodes_which_had_left() {
 
 #[test]
 fn an_epoch_waits_for_leases_that_were_granted_to_nodes_which_had_left() {
-    let (mut cluster, guest, block) = monday_among(14);
+    let (mut cluster, guest, block) = monday_in_format_4_among(14);
     let log = renew_the_leases_of_two_that_have_left(&mut cluster, guest, block);
     let epoch = cluster.state().epoch();
     cluster.ask_for_epoch();

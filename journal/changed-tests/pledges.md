@@ -1,0 +1,13 @@
+# Three stories of grantors that now run in format 4
+
+These stories have grantors that lack an epoch and go on renewing leases. With [pledges](../pledges.md) those leases end, so the stories' guests would stall before the part that they test.
+They begin in format 4 now, where the situation still arises, and are otherwise unchanged.
+
+- `a_quorum_that_serves_the_last_epoch_with_most_grantors_loses_no_write_to_a_guest_of_the_next`
+- `a_take_over_waits_for_leases_that_were_granted_to_nodes_which_had_left`
+- `an_epoch_waits_for_leases_that_were_granted_to_nodes_which_had_left`
+
+The code that the last two test is the same in both formats, and the model checks it with pledges and without.
+For format 5, `replicas_that_are_cut_off_with_most_grantors_serve_the_last_epoch_for_at_most_a_lease` demands the opposite of the first.
+
+The lease's invariant that no reply waits for a position beyond those that voters have named is gone, since a pledged reply does just that.
