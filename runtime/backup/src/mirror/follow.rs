@@ -43,6 +43,13 @@ impl Group<'_> {
         self.members().iter().all(|disk| self.snapshot_at(disk, last).is_some()).then_some(peer.term)
     }
 
+    /// Whether giving this standby the point would cost another group a disk of its own point. The source's disk may have
+    /// changed its group, but it may as well be another disk that has got the name.
+    fn would_displace(&self, standby: &Disk, point: MirrorPoint) -> bool {
+        let mark = standby.mirror.as_ref().filter(|mark| mark.group != self.key());
+        mark.and_then(point_of).is_some() && self.snapshot_at(standby, point).is_none()
+    }
+
     fn has_sent(&self) -> bool {
         self.notes.iter().any(|note| is_left_by(note, self.site, self.followed_term()))
     }
@@ -174,7 +181,11 @@ impl Mirrors<'_> {
         let open = || {
             Reader::new(Download::new(&self.backups, part.stream(), BYTES_AHEAD, &|_| ())).map_err(unreadable)
         };
-        let outcome = match self.find_standby(group, part, point)? {
+        let mut standby = self.find_standby(group, part, point)?;
+        if let Some(old) = standby.take_if(|it| part.is_full && group.would_displace(it, point)) {
+            self.set_aside(&old)?;
+        }
+        let outcome = match standby {
             Some(disk) if group.snapshot_at(&disk, point).is_some() => Ok(()),
             Some(disk) => {
                 self.close_as_source_is(&disk, part.manifest.settings.privacy)?;
@@ -228,6 +239,15 @@ impl Mirrors<'_> {
         }
         let is_past = id == Some(group.id) && mark.and_then(point_of) > Some(point);
         if side_of(&disk) != MirrorSide::Standby || is_past { Err(moved_on()) } else { Ok(Some(disk)) }
+    }
+
+    /// Frees the name of another group's copy. That copy keeps its mark, so its group can still be promoted.
+    fn set_aside(&self, disk: &Disk) -> Result<()> {
+        // A name has at most 128 bytes.
+        let name = format!("{:.100}.old-{}", disk.name, disk.id);
+        self.cluster.admin().rename_disk(&disk.exact_name(), &name)?;
+        self.remark(format!("{} was the copy of another group's disk, and is now named {name}", disk.name));
+        Ok(())
     }
 
     /// Comes before the disk gets any data. A disk can become private only when it is made, so it is restricted instead.

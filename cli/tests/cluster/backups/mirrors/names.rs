@@ -40,6 +40,23 @@ fn an_old_copy_s_snapshots_do_not_go_to_whoever_uses_its_name_next() {
 }
 
 #[test]
+fn a_new_disk_of_another_group_does_not_overwrite_the_copy_of_the_disk_that_had_its_name() {
+    let (a, b) = sites();
+    a.client("data").write(0, &[7; 512]).unwrap();
+    sync(&a, &b);
+    let old = b.admin().disk("data").unwrap();
+    a.run("disk rename data root");
+    a.run("disk create data 1M --label mirror=dr --label vm=other");
+    a.run("mirror demote dr --group other");
+    assert!(run_at_node(&b));
+
+    b.run("mirror promote dr --force");
+
+    assert_eq!(b.client(&format!("data.old-{}", old.id)).read(0, 512).unwrap(), vec![7; 512]);
+    assert_eq!(b.client("data").read(0, 512).unwrap(), vec![0; 512]);
+}
+
+#[test]
 fn a_standby_is_closed_before_it_gets_a_closed_disk_s_data() {
     let (a, b) = sites();
     sync(&a, &b);
