@@ -10,4 +10,6 @@ They begin in format 4 now, where the situation still arises, and are otherwise 
 The code that the last two test is the same in both formats, and the model checks it with pledges and without.
 For format 5, `replicas_that_are_cut_off_with_most_grantors_serve_the_last_epoch_for_at_most_a_lease` demands the opposite of the first.
 
+`voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take_over` now runs in both formats. In format 5 the missing pledges hold its epoch back too, which would hide a barrier that does not wait.
+
 The lease's invariant that no reply waits for a position beyond those that voters have named is gone, since a pledged reply does just that.

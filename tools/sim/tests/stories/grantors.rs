@@ -178,7 +178,11 @@ fn an_epoch_that_no_grantor_has_when_the_voters_die_reaches_every_node() {
 /// The voters hear none of the others, and would have reported them all gone.
 #[test]
 fn voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take_over() {
-    let (mut cluster, guest, block) = monday_among(12);
+    begin_nothing_without_most_grantors(monday_in_format_4_among(12));
+    begin_nothing_without_most_grantors(monday_among(12));
+}
+
+fn begin_nothing_without_most_grantors((mut cluster, guest, block): (Cluster, Guest, Block)) {
     let (epoch, leader) = (cluster.state().epoch(), cluster.leader().unwrap());
     let cut = cut_off_the_voters(&mut cluster);
     cluster.command(Command::SetWeight { node: cluster.id(leader), weight: 7 });
