@@ -25,7 +25,7 @@ An end was the default. A removed token's client counted as done once it had no 
 
 ## Cost
 
-A migration from a host needs `gateway readmit` if an unseen client's token was removed there before its goodbye. A disk that was unplugged from a VM on vhost-user-blk holds up another VM's migration from that host while the first VM runs, as with plain names.
+A migration from a host needs `gateway readmit` if an unseen client's token was removed there before its goodbye. A disk that was unplugged from a VM on vhost-user-blk holds up another VM's migration from that host while the first VM runs, as with plain names. A VM that gets the disk again is exempt. We first exempted any process, and `a_vm_migrates_although_an_earlier_one_has_lost_its_volume_and_runs_on` showed that a program may serve two guests.
 
 ## Tests
 

@@ -3,7 +3,7 @@
 //! A process stays on it until its gateway sees it end, and a name stays for good. A token that has ended is unknown
 //! anyway, so it is listed only to say that its guest may still run.
 
-use paddock_catalogue::{Attachment, Disk, Key, KeyState, Origin, Step};
+use paddock_catalogue::{Attachment, Disk, Key, KeyState, LatestClient, Origin, Step};
 use paddock_topology::Session;
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
@@ -84,9 +84,12 @@ impl AccessControl {
         let boot = disk.ownership.writer().and_then(|it| it.origin.boot_of(it.key));
         let is_of_another_boot =
             |it: &Revocation| it.origin.boot_of(it.key).zip(boot).is_some_and(|(its, ours)| its != ours);
+        // Any other program may serve several guests.
+        let is_one_vm =
+            disk.ownership.writer().is_some_and(|it| it.latest_client == LatestClient::Hypervisor);
         let runs_beside_writer = |it: &Revocation| match (it.key.process(), writer.and_then(Key::process)) {
             // A disk that was unplugged from a VM has been plugged into it again.
-            (Some(loser), Some(writer)) if loser == writer && it.key.is_token() => false,
+            (Some(loser), Some(writer)) if loser == writer && it.key.is_token() && is_one_vm => false,
             // A gateway reports the end of each process of its boot. Of other clients, only an operator can say that.
             (Some(loser), Some(writer)) if loser != loser.shortened() => {
                 loser.boot == writer.boot && it.state != KeyState::Closed

@@ -187,3 +187,20 @@ fn a_replaced_guest_on_a_mapped_device_holds_up_a_migration_only_until_its_machi
         assert_eq!(may_migrate(&mut cluster, new, block), boot == 2);
     }
 }
+
+#[test]
+fn a_vm_migrates_with_a_disk_that_was_unplugged_from_it_and_plugged_in_again() {
+    let mut cluster = Sim::new().start();
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let plug = |cluster: &mut Cluster| {
+        let key = Key::issued(cluster.issue(gateway, block, Role::Writer));
+        cluster.open_showing(key.used_by(crate::one_writer::vm(1).process()), gateway, "web-1").unwrap()
+    };
+    let unplugged = plug(&mut cluster);
+    cluster.break_connection(unplugged);
+    order(&mut cluster, Command::RemoveToken(unplugged.key.token().unwrap()));
+
+    let guest = plug(&mut cluster);
+
+    assert!(may_migrate(&mut cluster, guest, block));
+}
