@@ -272,6 +272,7 @@ fn old_event_logs_beside_current_stores_lose_no_disk_without_the_operator() {
         site.feed("", "accept-loss --yes");
         site.status().settled
     });
+    site.run("disk acknowledge-loss vm");
     assert_eq!(site.client("n2", "vm/restarted").read(0, 6).unwrap(), b"monday");
 }
 
@@ -317,6 +318,7 @@ fn assert_client_stays_out_once_undone(passing: [&str; 2], is_opened_since: bool
     site.until_voters_wait(3);
     site.run("force-quorum --yes");
     if is_opened_since {
+        until("the loss is acknowledged", || site.feed("", "disk acknowledge-loss vm").status.success());
         let uri = site.uri("n1", "vm").to_string();
         let look = || Command::new("qemu-io").args(["-f", "raw", "-c", "quit", &uri]).output().unwrap();
         until("a new process gets the disk", || look().status.success());
