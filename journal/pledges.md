@@ -51,6 +51,9 @@ A cluster at rest has no epochs, and so no doubt. With one epoch a second, as in
 
 Each epoch also takes two more round trips from the leader, in which it logs nothing. And a leader now needs its heartbeats' links to most voters for an epoch.
 
+The outside check of the promises held in three runs that lose most voters, in two mixes of faults aimed at voters and grantors, and in two runs for the barrier.
+Its guests stall among 3, 6 and 12 nodes whose voters cannot reach each other. They do so with 0.4.0 too, since those voters are replicas and get no leases.
+
 ## What remains
 
 - Format 4 has no pledges, since 0.4.0 would not understand them. The cut is unbounded until an upgrade is complete.
