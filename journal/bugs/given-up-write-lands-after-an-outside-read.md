@@ -27,4 +27,4 @@ That would have hit a listed program that sends its last writes, shuts its half 
 ## Tests
 
 The stories in `given_up_writes.rs` try each kind of read in every order with a reconnection and a succession. Before the fix they failed for both scripts' cases, and also for the standby on its writer's host, which nobody had tried.
-The seeds' VMs now check the same rule. That check found nothing in 1,036 seeds of the old code at first, because a simulated VM repeats its writes, and the rule for overwritten bytes then drops the late ones. So a late write now also goes to a block that nobody repeats.
+The seeds' VMs now check the same rule. That check found nothing in 1,036 seeds of the old code at first, because a simulated VM repeats its writes, and the rule for overwritten bytes then drops the late ones. So a late write now also goes to a block that nobody repeats. Whether the seeds now find these bugs by themselves has not been tried.
