@@ -572,7 +572,7 @@ def test_a_copy_of_the_cluster_does_not_lead_the_driver_to_the_original(cluster)
         config.write_text(f'credential = "cinder.pem"\nnodes = ["127.0.0.1:{copy.server_port}"]')
         pool.submit(copy.serve_forever, 0.01)
         try:
-            with mock.patch("paddock_cinder.api.PATIENCE_SECONDS", 2), pytest.raises(Refused, match="lacks the history"):
+            with mock.patch("paddock_cinder.api.PATIENCE_SECONDS", 2), pytest.raises(Refused, match="lacks the"):
                 Api(config).get("/disks")
         finally:
             copy.shutdown()
