@@ -433,7 +433,7 @@ fn refusal(address: &str, status: StatusCode, body: &[u8]) -> Problem {
 
 fn unanswered(best_failure: Option<NodeFailure>) -> Problem {
     let problem = Problem::new(Kind::Unreachable, "unreachable", "no node answered")
-        .next("check that the nodes are running, and that PADDOCK_CONFIG names this cluster's admin.toml");
+        .next("check that PADDOCK_CONFIG names this cluster's admin.toml, and that it lists a running node");
     match best_failure {
         Some(NodeFailure::CannotServe(problem)) => problem,
         Some(NodeFailure::NoResponse(cause)) => problem.because(cause),
