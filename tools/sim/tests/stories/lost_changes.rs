@@ -53,6 +53,7 @@ fn a_quorum_that_is_forced_with_most_logs_keeps_every_token() {
     await_forced_era(&mut cluster);
     cluster.start(nodes[2]);
 
+    cluster.leave_losses_unacknowledged();
     cluster.break_connection(guest);
     let guest = cluster.open_with(token, cluster.gateway(1), "web-1").unwrap();
     assert_eq!(cluster.read(guest, block), "monday");

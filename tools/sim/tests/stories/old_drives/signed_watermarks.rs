@@ -274,6 +274,7 @@ fn a_drive_that_has_proved_to_be_old_is_no_whole_copy_but_costs_nothing_once_the
     );
 
     cluster.start(partner);
+    cluster.leave_losses_unacknowledged();
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
     assert_eq!(cluster.disk(block).suspect_since, None);
