@@ -25,3 +25,8 @@ Such a refusal is not in the audit log. The bounds still multiply: 65,536 rememb
 ## Test
 
 The tests in `command_bounds.rs`, and `a_disk_that_is_made_if_absent_is_not_taken_from_a_project_and_oversized_requests_reach_no_log`.
+
+## Attack
+
+A tester stopped all commands for over 30 s with four new disks of 130,000 labels each. The first fix had spared the commands that the state does not remember, on the wrong guess that only remembering costs. But the audit log's text was built by copying it for each label.
+That text is now built once, and the bound on bytes holds for every command, and for each disk of a batch. Test: `a_new_disk_with_thousands_of_labels_is_refused_alone_and_in_a_batch`.

@@ -20,3 +20,8 @@ A node's memory for requests still grows with the number of admins that misbehav
 ## Test
 
 `unfinished_bodies_hold_up_only_their_own_admin_and_only_for_a_time`, `an_admin_with_too_many_connections_keeps_out_only_its_own`
+
+## Attack
+
+A tester did the same from the other side: 98 lists of disks that it never read held 1.2 GiB. So large answers now have an allowance too, which each holds until its connection ends. A long list counts as an eighth of it, and a list of disks with the longest labels can hold six times that.
+Test: `an_admin_gets_no_more_large_answers_until_it_has_read_the_others`.

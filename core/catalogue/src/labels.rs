@@ -83,7 +83,7 @@ impl Labels {
 
     /// The text of a command, with an option for each label.
     pub(crate) fn in_words(&self, text: String) -> String {
-        self.iter().fold(text, |text, label| format!("{text} --label {label}"))
+        text + &String::from_iter(self.iter().map(|label| format!(" --label {label}")))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Bounds every command before it is proposed. Each node remembers thousands of commands with their refusals, and
 //! compares them with later ones. So one caller's oversized commands would fill and stall all nodes.
 //!
-//! The bounds know no command by name, so a new one has them too. They are no part of `apply`, since stored logs may
+//! A new command has the bounds too, unless it is named here. They are no part of `apply`, since stored logs may
 //! have larger commands.
 
 use paddock_types::encoding;
@@ -11,8 +11,8 @@ use crate::Command;
 
 /// A refusal may quote any text of its command. No valid name or label is half as long.
 const MAX_TEXT_BYTES: usize = 1024;
-/// For a command that the state remembers whole. It has room for the ids of 3,000 nodes.
-const MAX_REMEMBERED_BYTES: usize = 32 << 10;
+/// For a command, or for each disk of a batch that makes disks. It has room for the ids of 3,000 nodes.
+const MAX_BYTES: usize = 32 << 10;
 /// Four times the labels that a disk can have.
 const MAX_TOPICS_OF_A_DISK: usize = 64;
 
@@ -21,7 +21,7 @@ const MAX_TOPICS_OF_A_DISK: usize = 64;
 pub enum Oversize {
     #[error("it has a name or other text of {0} bytes, and the limit is {MAX_TEXT_BYTES}")]
     Text(usize),
-    #[error("it has {0} bytes, and the limit is {MAX_REMEMBERED_BYTES}")]
+    #[error("it has {0} bytes, and the limit is {MAX_BYTES}")]
     Bytes(usize),
     #[error("it changes {0} things about one disk, and the limit is {MAX_TOPICS_OF_A_DISK}")]
     Topics(usize),
@@ -31,14 +31,17 @@ impl Command {
     pub fn check_bounds(&self) -> Result<(), Oversize> {
         let terms = self.rules().terms;
         let (text, topics) = (encoding::longest_text(self), terms.decides.len().max(terms.depends_on.len()));
-        let remembered = if terms.is_dropped { 0 } else { encoding::size_of(self) };
+        let bytes = match self {
+            Self::CreateDisks(disks) => disks.iter().map(encoding::size_of).max().unwrap_or(0),
+            _ => encoding::size_of(self),
+        };
         // The node has worded that refusal, and has cut what it quotes.
         if text > MAX_TEXT_BYTES && !matches!(self, Self::Refuse { .. }) {
             Err(Oversize::Text(text))
         } else if topics > MAX_TOPICS_OF_A_DISK && terms.target.disk().is_some() {
             Err(Oversize::Topics(topics))
-        } else if remembered > MAX_REMEMBERED_BYTES {
-            Err(Oversize::Bytes(remembered))
+        } else if bytes > MAX_BYTES {
+            Err(Oversize::Bytes(bytes))
         } else {
             Ok(())
         }
@@ -78,6 +81,17 @@ mod tests {
         let mut disks = vec![NewDisk::new("web", 1 << 30); 200];
         disks[77].pool = Some("x".repeat(1025));
         assert_eq!(Command::CreateDisks(disks).check_bounds(), Err(Oversize::Text(1025)));
+    }
+
+    #[test]
+    fn a_new_disk_with_thousands_of_labels_is_refused_alone_and_in_a_batch() {
+        let labels = Labels::from_iter((0..10_000).map(|number| Label::new(&format!("k{number}"), "")));
+        let disk = NewDisk { labels, ..NewDisk::new("web", 1 << 30) };
+        for command in
+            [Command::CreateDisks(vec![NewDisk::new("db", 1 << 30), disk.clone()]), Command::CreateDisk(disk)]
+        {
+            assert!(matches!(command.check_bounds(), Err(Oversize::Bytes(_))));
+        }
     }
 
     #[test]

@@ -1,8 +1,8 @@
-//! Bounds what one admin's requests take of a node: their number, their bodies, and the time for which those may be
-//! unfinished. Each admin has an allowance of its own, so a tenant that uses its up delays only itself.
+//! Bounds what one admin's requests take of a node: their number, their bodies, the time for which those may be
+//! unfinished, and the answers that the admin has yet to read. Each admin has an allowance of its own, so a tenant that uses its up delays only itself.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use paddock_admin_types::{Kind, Problem};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::ApiError;
@@ -22,6 +22,13 @@ pub(super) const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_BODY_BYTES: u32 = 2 << 20;
 /// For all the bodies of one admin. Further ones wait unread.
 const MAX_OPEN_BYTES: usize = 32 << 20;
+/// For all the large answers to one admin that are still being sent.
+const MAX_UNREAD_BYTES: u32 = 64 << 20;
+/// An answer of up to this size needs no allowance.
+const SMALL_ANSWER_BYTES: u64 = 64 << 10;
+/// A list that is written while it is sent counts as this much for each item, and at most as [`LIST_BYTES`].
+const BYTES_PER_ITEM: u64 = 8 << 10;
+const LIST_BYTES: u32 = MAX_UNREAD_BYTES / 8;
 /// Our own client has given up by then.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -30,31 +37,56 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Allowances(BTreeMap<String, Weak<Allowance>>);
 
 pub(super) struct Allowance {
-    connections: Semaphore,
+    connections: Arc<Semaphore>,
     bytes: Semaphore,
+    unread: Arc<Semaphore>,
 }
 
+/// How many items an answer is going to have.
+#[derive(Clone, Copy)]
+pub(super) struct ListLength(pub(super) usize);
+
 /// One of an admin's connections. It counts until it is dropped.
-pub(super) struct Place(Arc<Allowance>);
+pub(super) struct Place {
+    allowance: Arc<Allowance>,
+    _connection: OwnedSemaphorePermit,
+    answer: OnceLock<OwnedSemaphorePermit>,
+}
 
 impl Allowances {
     /// `None` if the admin has too many connections.
     pub(super) fn admit(&mut self, admin: &str) -> Option<Arc<Place>> {
         let allowance = self.0.get(admin).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (connections, bytes) = (Semaphore::new(MAX_CONNECTIONS), Semaphore::new(MAX_OPEN_BYTES));
-            let allowance = Arc::new(Allowance { connections, bytes });
+            let allowance = Arc::new(Allowance {
+                connections: Semaphore::new(MAX_CONNECTIONS).into(),
+                bytes: Semaphore::new(MAX_OPEN_BYTES),
+                unread: Semaphore::new(MAX_UNREAD_BYTES as usize).into(),
+            });
             self.0.retain(|_, it| it.strong_count() > 0);
             self.0.insert(admin.to_owned(), Arc::downgrade(&allowance));
             allowance
         });
-        allowance.connections.try_acquire().ok()?.forget();
-        Some(Arc::new(Place(allowance)))
+        let _connection = Arc::clone(&allowance.connections).try_acquire_owned().ok()?;
+        Some(Arc::new(Place { allowance, _connection, answer: OnceLock::new() }))
     }
 }
 
-impl Drop for Place {
-    fn drop(&mut self) {
-        self.0.connections.add_permits(1);
+impl Place {
+    /// A list waits for room, since it takes no memory until it is sent. An answer that is written already cannot wait.
+    async fn make_room_for(&self, size: Option<u64>, list: Option<ListLength>) -> Result<(), Problem> {
+        let unread = Arc::clone(&self.allowance.unread);
+        let at_most = |most: u32, bytes: u64| bytes.try_into().unwrap_or(most).min(most);
+        let room = match size {
+            Some(..=SMALL_ANSWER_BYTES) => return Ok(()),
+            Some(bytes) => unread.try_acquire_many_owned(at_most(MAX_UNREAD_BYTES, bytes)).ok(),
+            None => {
+                let bytes = list.map_or(u64::MAX, |ListLength(items)| items as u64 * BYTES_PER_ITEM);
+                let room = unread.acquire_many_owned(at_most(LIST_BYTES, bytes));
+                timeout(BODY_TIMEOUT, room).await.ok().and_then(Result::ok)
+            }
+        };
+        _ = self.answer.set(room.ok_or_else(unread_answers)?);
+        Ok(())
     }
 }
 
@@ -69,12 +101,21 @@ pub(super) async fn guard(
     let refusal = || too_large(format!("its body has over {MAX_BODY_BYTES} bytes, or was cut short"));
     let announced = announced.unwrap_or(u32::MAX).min(MAX_BODY_BYTES);
     let read = async {
-        let mut taken = place.0.bytes.acquire_many(announced).await.expect("it is never closed");
+        let mut taken = place.allowance.bytes.acquire_many(announced).await.expect("it is never closed");
         let body = to_bytes(body, announced as usize).await.map_err(|_| refusal())?;
         Ok::<_, Problem>((taken.split(body.len()), body))
     };
     let (_taken, body) = timeout(BODY_TIMEOUT, read).await.map_err(|_| unfinished())??;
-    Ok(next.run(Request::from_parts(head, Body::from(body))).await)
+    let answer = next.run(Request::from_parts(head, Body::from(body))).await;
+    let (size, list) = (answer.size_hint().upper(), answer.extensions().get().copied());
+    place.make_room_for(size, list).await?;
+    Ok(answer)
+}
+
+fn unread_answers() -> Problem {
+    Problem::new(Kind::Unreachable, "unread_answers", "the node has no room for the answer")
+        .because("this credential has yet to read its other answers")
+        .next("read those or close their connections, and send the request again")
 }
 
 fn unfinished() -> Problem {
@@ -141,6 +182,28 @@ mod tests {
         }
         assert_eq!(began.elapsed(), BODY_TIMEOUT);
         assert_eq!(send(&mut allowances, "shop", "{}".into()).await.unwrap(), StatusCode::OK);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_admin_gets_no_more_large_answers_until_it_has_read_the_others() {
+        let answers: [fn() -> Body; 2] = [endless, || vec![0; LIST_BYTES as usize].into()];
+        for answer in answers {
+            let (mut allowances, mut connections) = (Allowances::default(), Vec::new());
+            let mut ask = async |admin| {
+                let guarded = middleware::from_fn_with_state(allowances.admit(admin).unwrap(), guard);
+                let mut router: Router =
+                    Router::new().route("/", post(move || async move { answer() })).layer(guarded);
+                (router.call(Request::post("/").body(Body::empty()).unwrap()).await.unwrap().status(), router)
+            };
+            for _ in 0..8 {
+                connections.push(ask("shop").await);
+            }
+
+            assert_eq!(ask("shop").await.0, StatusCode::SERVICE_UNAVAILABLE);
+            assert_eq!(ask("blog").await.0, StatusCode::OK);
+            assert_eq!(connections.pop().unwrap().0, StatusCode::OK);
+            assert_eq!(ask("shop").await.0, StatusCode::OK);
+        }
     }
 
     #[tokio::test]

@@ -3,12 +3,14 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 
+use super::allowances::ListLength;
 use super::cluster::run_blocking;
 
 const ITEMS_PER_PART: usize = 2000;
@@ -19,6 +21,7 @@ pub(super) fn respond<I: Send + Sync + 'static, T: Serialize, D: Fn(&I) -> T + S
     items: Vec<I>,
     describer: impl Future<Output = D> + Send + 'static,
 ) -> Response {
+    let length = Extension(ListLength(items.len()));
     let parts = describer.map(|describe| {
         let (starts, shared) = ((0..items.len()).step_by(ITEMS_PER_PART), Arc::new((items, describe)));
         let parts = stream::iter(starts).map(move |start| {
@@ -36,7 +39,8 @@ pub(super) fn respond<I: Send + Sync + 'static, T: Serialize, D: Fn(&I) -> T + S
     });
     let array =
         stream::iter([b"[".to_vec()]).chain(parts.flatten_stream()).chain(stream::iter([b"]".to_vec()]));
-    ([(CONTENT_TYPE, "application/json")], Body::from_stream(array.map(Ok::<_, Infallible>))).into_response()
+    (length, [(CONTENT_TYPE, "application/json")], Body::from_stream(array.map(Ok::<_, Infallible>)))
+        .into_response()
 }
 
 #[cfg(test)]
