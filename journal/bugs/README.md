@@ -161,6 +161,11 @@ These files still tell of an open case, which a later design has cured.
 - [A project's snapshot blocked every planned move, and its label was unquoted in advice](project-s-names-disturb-a-mirror.md)
 - [A standby dated some points by their arrival](standby-dates-a-point-by-its-arrival.md)
 - [Four ways in which a mirrored group stalled](mirrored-groups-stall.md)
+- [A planned move opened a standby that had lost data](standby-with-lost-data-is-promoted.md)
+- [A rehearsal's clone that got the mirror's label was not mirrored](kept-rehearsal-clone-is-not-mirrored.md)
+- [After a refused promotion, the move could not be called off](refused-promotion-cannot-be-called-off.md)
+- [A standby's runner could hide its site's promotion from the source](withdrawn-claim-hides-a-promotion.md)
+- [Beside release 0.4.0, two promotions at one moment open both sites](both-sites-open-beside-0-4-0.md)
 - [An unreadable object stopped a disk's backups, and a new disk cost a group its last whole moment](backups-stop-or-lose-a-moment.md)
 - [An accepted loss left two copies on one host for good](accepted-loss-leaves-two-copies-on-one-host.md)
 - [After a forced quorum, a guest that started just after its gateway was refused](guest-started-just-after-its-gateway-is-refused.md)

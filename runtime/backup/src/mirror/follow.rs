@@ -189,6 +189,10 @@ impl Mirrors<'_> {
             Some(disk) if group.snapshot_at(&disk, point).is_some() => Ok(()),
             Some(disk) => {
                 self.close_as_source_is(&disk, part.manifest.settings.privacy)?;
+                // The copy replaces what was lost. If it fails, the return to that snapshot marks the disk again.
+                if part.is_full && disk.snapshots.last().is_some_and(|it| it.may_have_lost_data) {
+                    admin.acknowledge_loss(Some(&disk.exact_name()))?;
+                }
                 self.cluster.change_standby(&disk, &mut open()?)
             }
             None if part.is_full => {

@@ -5,10 +5,14 @@
 //!
 //! 1. It reads the demoted source's claim by its name, and refuses if that is gone.
 //! 2. It writes its own claim of the next term, lists the notes again, and refuses if the other site has done the same.
-//! 3. It deletes the demoted source's claim.
+//! 3. It reads the demoted source's claim once more, deletes it, and lists once more. A standby's runner deletes its site's
+//!    claim when it sees the source's new one, so the listing of step 2 may miss a promotion that has got this far.
+//!
+//! A standby that then turns out to have lost something puts the demoted source's claim back, and deletes its own.
 //!
 //! A forced promotion needs nothing from the store, and writes its claim last.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -25,6 +29,7 @@ use crate::store::is_of_store;
 const STORE_PATIENCE: Duration = Duration::from_secs(27);
 /// After such a failure, a store that answers nothing else within this time is lost. The two add up to 30 s.
 const LAST_CALL: Duration = Duration::from_secs(3);
+pub(super) const NOT_DEMOTED: &str = "not_demoted";
 
 impl Group<'_> {
     /// The claim of the term that ended with the demotion.
@@ -44,10 +49,12 @@ impl Group<'_> {
             MirrorSide::Demoted if self.rival().is_none() => return Ok(()),
             MirrorSide::Demoted => "the other site has been promoted since this one was demoted",
             MirrorSide::Standby if self.has_all_writes() => {
-                if self.mark().is_some_and(|mark| mark.disks == self.members().len()) {
-                    return Ok(());
-                }
-                "one of its disks has been removed here, or has lost its label"
+                return self.flaw().map_or(Ok(()), |flaw| {
+                    Err(not_demoted(&flaw).next(
+                        "call the move off with paddock mirror promote at the source, and demote it again once this site \
+                         no longer lags; if that site is lost, add --force",
+                    ))
+                });
             }
             _ if self.has_ended() => "its source has no disk of it any more, so this is an old copy",
             _ if self.disks.is_empty() => "the other site has it, and this one has none of its disks",
@@ -76,15 +83,17 @@ impl Mirrors<'_> {
             self.check_is_on_offer(group)
         })?;
         self.finish("promote", groups, |group| {
-            if group.side() != MirrorSide::Source {
-                self.take_over(group)?;
-            }
-            // An attempt may have failed because the group has lost a disk since it was checked.
-            self.again_on_conflict(group, |group| {
-                group.check_nothing_is_lost()?;
+            let (taken, own) = (Cell::new(None), group.claim_of(group.next_term()));
+            let opened = self.again_on_conflict(group, |group| {
+                self.take_over(group, &taken)?;
                 self.open_to_guests(group)
-            })?;
-            self.claim(group)
+            });
+            let is_refused = opened.as_ref().is_err_and(|problem| problem.code == NOT_DEMOTED);
+            if let Some(offer) = taken.take().filter(|_| is_refused && group.flaw().is_some()) {
+                self.note(group, offer)?;
+                self.delete_notes(group, |it| *it == own)?;
+            }
+            opened.and_then(|()| self.claim(group))
         })
     }
 
@@ -146,23 +155,39 @@ impl Mirrors<'_> {
             Some(claim) => self.still_has(group, &claim)?,
             None => group.side() == MirrorSide::Source || group.has_begun_promotion(),
         };
-        if is_on_offer {
-            return Ok(());
-        }
-        Err(not_demoted("the store no longer has the demotion that this site knows of, so the other site may have gone on")
-            .next("compare paddock mirror status at both sites, and try again; a mount may list the store from its cache for minutes"))
+        if is_on_offer { Ok(()) } else { Err(offer_gone()) }
     }
 
-    fn take_over(&self, group: &mut Group) -> Result<()> {
-        self.check_is_on_offer(group)?;
-        let own = group.claim_of(group.next_term());
-        self.note(group, own.clone())?;
-        self.list_notes_again(group)?;
-        if let Err(problem) = group.check_nothing_is_lost() {
-            return self.delete_notes(group, |it| *it == own).and(Err(problem));
+    /// `taken` gets the demoted source's claim, once this has deleted it.
+    fn take_over(&self, group: &mut Group, taken: &Cell<Option<Note>>) -> Result<()> {
+        if group.side() == MirrorSide::Source {
+            return Ok(());
         }
-        let demoted = group.demoted_claim();
-        self.delete_notes(group, |it| Some(it) == demoted.as_ref())
+        self.check_is_on_offer(group)?;
+        let (offer, own) = (group.demoted_claim(), group.claim_of(group.next_term()));
+        self.note(group, own.clone())?;
+        let outcome = self.take_offer(group, offer, taken);
+        if outcome.as_ref().is_err_and(|problem| problem.code == NOT_DEMOTED) {
+            self.delete_notes(group, |it| *it == own)?;
+        }
+        outcome
+    }
+
+    /// An interrupted promotion may have taken it already.
+    fn take_offer(&self, group: &mut Group, offer: Option<Note>, taken: &Cell<Option<Note>>) -> Result<()> {
+        self.list_notes_again(group)?;
+        group.check_nothing_is_lost()?;
+        if let Some(offer) = offer {
+            if !self.still_has(group, &offer)? {
+                return Err(offer_gone());
+            }
+            self.delete_notes(group, |it| *it == offer)?;
+            taken.set(Some(offer));
+            self.list_notes_again(group)?;
+        }
+        // The cluster would open a disk that has lost data since the command began.
+        self.refresh(group, &group.members())?;
+        group.check_nothing_is_lost()
     }
 
     /// The service may be applying the same points. If it has stopped in the middle of one, that is undone.
@@ -207,7 +232,12 @@ fn is_missing(group: &Group) -> bool {
 }
 
 fn not_demoted(cause: &str) -> Problem {
-    Problem::new(Kind::Unsafe, "not_demoted", "writes could be lost").because(cause)
+    Problem::new(Kind::Unsafe, NOT_DEMOTED, "writes could be lost").because(cause)
+}
+
+fn offer_gone() -> Problem {
+    not_demoted("the store no longer has the demotion that this site knows of, so the other site may have gone on")
+        .next("compare paddock mirror status at both sites, and try again; a mount may list the store from its cache for minutes")
 }
 
 fn never_arrived(group: &Group) -> Problem {

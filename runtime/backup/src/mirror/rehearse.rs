@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use paddock_admin_types::{Disk, DiskFilter, Kind, MirrorSide, NewClone, Problem, Removal, SnapshotsFate};
 use paddock_membership::MirrorPoint;
 
-use super::survey::{Group, is_of_mirror};
+use super::survey::{Group, group_of, is_of_mirror};
 use super::{Choice, Mirrors};
 use crate::Result;
 
@@ -15,9 +15,14 @@ const LABEL: &str = "rehearsal";
 const SUFFIX: &str = "-rehearsal";
 
 /// The id of the group from which a rehearsal has cloned the disk, unless the disk has been renamed since.
-pub(super) fn rehearsed_group(disk: &Disk) -> Option<u64> {
+fn rehearsed_group(disk: &Disk) -> Option<u64> {
     let snapshot = disk.labels.get(LABEL).filter(|_| disk.name.ends_with(SUFFIX))?;
     Some(MirrorPoint::of_snapshot(snapshot)?.0)
+}
+
+/// Whether this is a rehearsal's clone to which nobody has given a label since.
+pub(super) fn is_as_cloned(disk: &Disk) -> bool {
+    rehearsed_group(disk).is_some() && disk.labels.keys().all(|key| key == LABEL || key == "project")
 }
 
 impl Mirrors<'_> {
@@ -49,6 +54,13 @@ impl Mirrors<'_> {
             .find_disks(&DiskFilter { label: Some(LABEL.into()), ..DiskFilter::default() })?;
         let is_chosen = |id| choice.mirror.is_some_and(|it| is_of_mirror(id, it) && choice.includes(it, id));
         clones.retain(|clone| rehearsed_group(clone).is_some_and(is_chosen));
+        // A clone that is mirrored is in service, at this site or at the other.
+        for (mirror, policy) in &self.backups.config.mirrors {
+            for disk in policy.disks(self.cluster)?.iter().filter(|it| group_of(mirror, policy, it).is_some())
+            {
+                clones.retain(|clone| clone.id != disk.id);
+            }
+        }
         Ok(clones)
     }
 

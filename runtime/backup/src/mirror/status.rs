@@ -76,10 +76,7 @@ impl Mirrors<'_> {
             }
         }
         disks.sort();
-        let whole =
-            members.iter().filter(|disk| point.is_some_and(|it| group.snapshot_at(disk, it).is_some()));
-        let is_incomplete = is_standby && group.mark().is_some_and(|it| it.disks != whole.count());
-        let is_behind = is_incomplete || lag.is_none_or(|lag| lag > group.policy.lag * 1000);
+        let is_behind = group.flaw().is_some() || lag.is_none_or(|lag| lag > group.policy.lag * 1000);
         GroupStatus {
             mirror: group.mirror.to_owned(),
             group: group.name(),

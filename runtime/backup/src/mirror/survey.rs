@@ -43,11 +43,11 @@ pub(super) fn is_of_mirror(id: u64, mirror: &str) -> bool {
 }
 
 /// A disk that is being restored or cloned joins its group once it is whole.
-fn group_of(mirror: &str, policy: &Mirror, disk: &Disk) -> Option<u64> {
+pub(super) fn group_of(mirror: &str, policy: &Mirror, disk: &Disk) -> Option<u64> {
     match disk.mirror.as_ref().filter(|mark| mark.side != MirrorSide::Source) {
         _ if disk.unfinished.as_ref().is_some_and(|it| it.command != "apply") => None,
         // A clone has its project's label, which may be the one that selects the mirror's disks.
-        None if super::rehearse::rehearsed_group(disk).is_some() => None,
+        None if super::rehearse::is_as_cloned(disk) => None,
         Some(mark) => u64::from_str_radix(&mark.group, 16).ok().filter(|&id| is_of_mirror(id, mirror)),
         None => Some(id_of(mirror, &policy.group_of(disk))),
     }
@@ -265,6 +265,23 @@ impl Group<'_> {
             _ => disk.mirror.as_ref() == self.mark(),
         };
         self.disks.iter().filter(is_member).cloned().collect()
+    }
+
+    /// Why this standby does not have all of its newest point any more.
+    pub(super) fn flaw(&self) -> Option<String> {
+        if self.side() != MirrorSide::Standby {
+            return None;
+        }
+        let members = self.members();
+        if self.mark().is_none_or(|mark| mark.disks != members.len()) {
+            return Some("one of its disks has been removed here, or has lost its label".to_owned());
+        }
+        members.iter().find_map(|disk| match self.point().and_then(|it| self.snapshot_at(disk, it)) {
+            None => Some(format!("{} lacks the snapshot of its point", disk.name)),
+            Some(snapshot) => {
+                snapshot.may_have_lost_data.then(|| format!("{} may have lost data here", disk.name))
+            }
+        })
     }
 
     /// A disk that admits guests, and has got the group's label while the group admits none here.

@@ -16,7 +16,8 @@ const RUNNER_PATIENCE: Duration = Duration::from_secs(5);
 /// One attempt can outlast that patience.
 const LEAST_ATTEMPTS: u32 = 4;
 /// The codes of failures that no runner causes.
-const LASTING: [&str; 8] = [
+const LASTING: [&str; 9] = [
+    super::promote::NOT_DEMOTED,
     "store",
     "no_store",
     "may_have_lost_data",

@@ -60,6 +60,7 @@ impl Group<'_> {
     /// | the term has had its last point, from disks that are gone | the next | a second one would pass for the first |
     /// | the other site's group of this name has ended | the one after its | that would be a split |
     /// | it was promoted without the store, at a later point than the other site | the one after its | the old source, which may have called moves off unseen, would win |
+    /// | it was promoted without the store, and the other site has none of its points since | that site's | one would be told to yield, although nothing shows which was promoted last |
     pub(super) fn term(&self) -> u32 {
         if self.side() != MirrorSide::Source {
             return self.held_term();
@@ -72,7 +73,14 @@ impl Group<'_> {
         let has_given_way = |peer: &Claim| {
             self.ended_term() == Some(peer.term) || (self.is_promoted_unseen() && peer.origin < self.point())
         };
-        peer.filter(has_given_way).map_or(term, |peer| term.max(peer.term + 1))
+        let is_level = |peer: &Claim| {
+            self.is_promoted_unseen() && peer.origin.is_none_or(|it| it.term < self.marked_term())
+        };
+        match peer {
+            Some(peer) if has_given_way(&peer) => term.max(peer.term + 1),
+            Some(peer) if is_level(&peer) => term.max(peer.term),
+            _ => term,
+        }
     }
 
     /// The term that a promotion begins. One that was interrupted goes on with the term that it has claimed.

@@ -4,10 +4,12 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
+
 use super::{Counter, admits_a_guest, group, link_by_s3, moment_of, rehearsed_moment, sync};
 use crate::backups::executioner::Executioner;
 use crate::nbd::small_cluster;
-use crate::rig::{Background, Rig, until};
+use crate::rig::{Background, Rig, succeed, until};
 
 /// A command whose connections to its gateway count as calls.
 fn watched(rig: &Rig, executioner: &Executioner, line: &str) -> std::process::Command {
@@ -123,27 +125,96 @@ fn a_runner_that_is_paused_at_any_step_across_a_promotion_changes_nothing_and_th
 #[test]
 fn a_promotion_during_which_the_group_loses_a_disk_is_refused() {
     let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    let (mut source, mut standby, mut last) = (&a, &b, 0);
+    for calls_move_off in [false, true] {
+        for calls in 0.. {
+            last = Counter::at(source, last).count(1);
+            source.run("mirror demote dr");
+            standby.run("mirror run --once");
+            let paused = executioner.pauses(&mut standby.command("mirror promote dr"), calls);
+            let was_paused = paused.is_some();
+            if let Some(promotion) = paused {
+                finish(standby, "disk remove log --with-snapshots --yes");
+                promotion.resume();
+                assert!(!promotion.finish().success(), "after {calls} calls");
+                assert_eq!(group(standby).state, "standby");
+                standby.run("trash restore log");
+                if calls_move_off { source } else { standby }.run("mirror promote dr");
+            }
+            if !calls_move_off || !was_paused {
+                (source, standby) = (standby, source);
+            }
+            assert_eq!(moment_of(source, ""), last, "after {calls} calls");
+            assert!(!admits_a_guest(standby), "after {calls} calls");
+            sync(source, standby);
+            if !was_paused {
+                assert!(calls > 4, "only {calls} calls were seen");
+                break;
+            }
+        }
+    }
+}
+
+/// The test deletes the standby's claim, as that site's runner does when it sees the source's new one.
+#[test]
+fn a_move_is_not_called_off_beside_a_promotion_whose_claim_has_been_withdrawn() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
     let (server, executioner) = link_by_s3([&a, &b], "");
-    Counter::at(&a, 0).count(5);
+    let (mut source, mut standby) = (&a, &b);
+    for calls in 0.. {
+        source.run("mirror demote dr");
+        standby.run("mirror run --once");
+        let paused = executioner.pauses(&mut source.command("mirror promote dr"), calls).unwrap();
+        if !standby.attempt("mirror promote dr").status.success() {
+            assert!(calls > 3, "only {calls} calls were seen");
+            break;
+        }
+        let site = standby.admin().cluster().to_string();
+        let script = format!("rclone delete s3:backups/dr/_mirrors --include 'claim.{site}.*'");
+        succeed(&mut server.bash(standby, &script));
+
+        paused.resume();
+
+        assert!(!paused.finish().success() && !admits_a_guest(source), "after {calls} calls");
+        (source, standby) = (standby, source);
+        sync(source, standby);
+    }
+}
+
+/// Release 0.4.0 opens the disks before it tells the store, as a forced promotion without the store does.
+#[test]
+fn a_move_is_not_called_off_beside_a_promotion_in_the_order_of_release_0_4_0() {
+    let (a, b) = super::surprises::sites();
     a.run("mirror demote dr");
     b.run("mirror run --once");
+    b.run(&format!("mirror promote dr --force --mirror-config {}", without_store(&b)));
 
+    a.attempt("mirror promote dr");
+
+    expect_failure("both sites are open", || assert!(!admits_a_guest(&a), "both sites are open"));
+}
+
+#[test]
+fn a_move_can_be_called_off_although_the_source_has_seen_the_claim_of_a_refused_promotion() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (server, executioner) = link_by_s3([&a, &b], "");
+    a.run("mirror demote dr");
+    b.run("mirror run --once");
+    let script = "rclone lsf -R s3:backups/dr/_mirrors --include 'claim.*.2.*' --files-only";
     for calls in 0.. {
-        let Some(promotion) = executioner.pauses(&mut b.command("mirror promote dr"), calls) else {
-            assert!(calls > 4, "only {calls} calls were seen");
+        assert!(executioner.kills(&mut b.command("mirror promote dr"), calls));
+        if !succeed(&mut server.bash(&b, script)).is_empty() {
             break;
-        };
-        finish(&b, "disk remove log --with-snapshots --yes");
-        promotion.resume();
-        assert!(!promotion.finish().success(), "after {calls} calls");
-        assert_eq!(group(&b).state, "standby");
-        b.run("trash restore log");
-        // The next promotion would otherwise go on from this one's claim, and make fewer calls.
-        let script = "rclone delete s3:backups/dr/_mirrors --include 'claim.*'; paddock mirror demote dr";
-        crate::rig::succeed(&mut server.bash(&a, script));
+        }
     }
+    a.run("mirror run --once");
+    finish(&b, "disk remove log --with-snapshots --yes");
+    assert!(!b.attempt("mirror promote dr").status.success());
 
-    assert_eq!(moment_of(&b, ""), 5);
+    let is_called_off = a.attempt("mirror promote dr").status.success();
+
+    expect_failure("it takes force", || assert!(is_called_off, "it takes force"));
 }
 
 #[test]
@@ -202,6 +273,6 @@ fn a_forced_promotion_gets_the_stored_points_although_the_store_fails_for_a_whil
 /// A copy of the site's configuration whose store is an empty folder.
 fn without_store(rig: &Rig) -> String {
     let script = r#"umask 077; mkdir -p empty; sed 's/^store = .*/store = "empty"/' mirror.toml > lost.toml"#;
-    crate::rig::succeed(&mut crate::backups::bash(rig, script));
+    succeed(&mut crate::backups::bash(rig, script));
     rig.dir().join("lost.toml").display().to_string()
 }

@@ -280,6 +280,56 @@ fn a_standby_keeps_a_write_that_its_source_has_lost_until_the_loss_is_acknowledg
 }
 
 #[test]
+fn a_standby_that_has_lost_a_write_is_not_promoted_until_it_has_been_copied_anew() {
+    let (a, b) = sites();
+    let dev = |rig: &Rig, words: &str| rig.run(&format!("dev {words} --dir {}", rig.dir().display()));
+    for rig in [&a, &b] {
+        dev(rig, "add --nodes 3 --pool slow");
+        rig.run("wait");
+    }
+    a.run("disk create vm 1M --pool slow --label mirror=dr");
+    a.client("vm").write(0, b"monday.").unwrap();
+    sync(&a, &b);
+    dev(&b, "stop n6");
+    a.client("vm").write(0, b"tuesday").unwrap();
+    a.run("mirror demote dr --group vm");
+    b.run("mirror run --once");
+    for words in ["kill n4 n5", "wipe n4 n5", "start n4 n5 n6"] {
+        dev(&b, words);
+    }
+    until("the loss is accepted", || b.attempt("accept-loss --yes").status.success());
+    b.run("wait");
+
+    refused(&b, "mirror promote dr --group vm", "not_demoted");
+    assert!(b.json::<Vec<super::Group>>("mirror status").iter().any(|it| it.group == "vm" && it.lagging));
+
+    a.run("mirror promote dr --group vm");
+    heal(&a, &b);
+    a.run("mirror demote dr --group vm");
+    b.run("mirror promote dr --group vm");
+    assert!(!b.admin().disk("vm").unwrap().may_have_lost_data);
+    assert_eq!(&contents(&b, "vm")[..7], b"tuesday");
+}
+
+#[test]
+fn a_rehearsal_s_clone_that_gets_the_label_is_mirrored_and_outlasts_the_rehearsal() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    b.run("mirror rehearse dr");
+    b.run("disk label data-rehearsal mirror=dr vm=kept");
+    b.client("data-rehearsal").write(0, b"kept").unwrap();
+
+    b.run("mirror demote dr --group kept");
+    a.run("mirror promote dr --group kept");
+
+    for rig in [&a, &b] {
+        rig.run("mirror rehearse dr --end");
+    }
+    assert_eq!(&contents(&a, "data-rehearsal")[..4], b"kept");
+    assert!(b.admin().disk("data-rehearsal").is_ok() && b.admin().disk("log-rehearsal").is_err());
+}
+
+#[test]
 fn a_source_shows_the_lag_of_its_standby_although_a_third_site_follows() {
     let ((a, b), c) = (sites(), small_cluster(1));
     sync(&a, &b);

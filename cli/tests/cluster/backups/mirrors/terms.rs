@@ -89,6 +89,22 @@ fn a_promotion_without_the_store_outranks_moves_that_the_old_source_has_called_o
 }
 
 #[test]
+fn a_demoted_site_that_is_promoted_without_the_store_is_not_told_to_yield() {
+    let (a, b) = sites();
+    a.run("mirror demote dr");
+    shell(&b, "paddock mirror promote dr; paddock mirror demote dr; paddock mirror promote dr");
+    shell(&a, "mv store away; paddock mirror promote dr --force; mv away store");
+    Counter::at(&a, 0).count(5);
+
+    a.attempt("mirror run --once");
+
+    assert_eq!([group(&a).state, group(&b).state], ["split", "split"]);
+    b.run("mirror rejoin dr");
+    heal(&a, &b);
+    assert_eq!(rehearsed_moment(&b), 5);
+}
+
+#[test]
 fn a_move_is_not_called_off_by_a_listing_that_lacks_the_other_site_s_promotion() {
     let (a, b) = sites();
     a.run("mirror demote dr");

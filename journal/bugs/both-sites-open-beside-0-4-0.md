@@ -1,0 +1,7 @@
+# Beside release 0.4.0, two promotions at one moment open both sites
+
+A tester found it: 3 to 5 of 12 groups, with no fault. It is open.
+
+No rule at the newer site can keep the two apart. The older command reads the store, opens its disks, and only then writes. Until then, the store is the same as if no command had been given, and the command can be paused there for any time. So the newer site could only refuse every promotion without force beside 0.4.0. That would send operators to `--force`, which checks nothing, and an acknowledgement does not even say which release wrote it. We built nothing, and the manual now names the limit.
+
+Test: `a_move_is_not_called_off_beside_a_promotion_in_the_order_of_release_0_4_0`, which is expected to fail. A promotion without the store stands in for the older program in it.
