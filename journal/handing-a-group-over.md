@@ -22,7 +22,7 @@ Two commands may both read that claim before either deletes it. So each writes i
 
 ## What it costs, and what remains
 
-A planned promotion makes six more calls to the store for each group. If both sites are promoted at one moment, both commands may refuse.
+A planned promotion makes five more calls to the store for each group. If both sites are promoted at one moment, both commands may refuse.
 Two promotions that overlap are told apart only by a listing, so a mount that caches its listings does not keep them apart. A site that runs 0.4.0 takes no claim away.
 These rules were tested on real clusters, with a pause or a kill at every call. They have no model yet.
 

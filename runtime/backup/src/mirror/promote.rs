@@ -5,8 +5,8 @@
 //!
 //! 1. It reads the demoted source's claim by its name, and refuses if that is gone.
 //! 2. It writes its own claim of the next term, lists the notes again, and refuses if the other site has done the same.
-//! 3. It reads the demoted source's claim once more, deletes it, and lists once more. A standby's runner deletes its site's
-//!    claim when it sees the source's new one, so the listing of step 2 may miss a promotion that has got this far.
+//! 3. It deletes the demoted source's claim, and lists once more. The source first reads that claim again: a standby's runner
+//!    deletes its site's claim when it sees the source's new one, so step 2 may miss a promotion that has got this far.
 //!
 //! A standby that then turns out to have lost something puts the demoted source's claim back, and deletes its own.
 //!
@@ -178,11 +178,13 @@ impl Mirrors<'_> {
         self.list_notes_again(group)?;
         group.check_nothing_is_lost()?;
         if let Some(offer) = offer {
-            if !self.still_has(group, &offer)? {
+            // A standby cannot ask that: the source deletes its claim when it sees the standby's, and gives way.
+            if group.side() == MirrorSide::Demoted && !self.still_has(group, &offer)? {
                 return Err(offer_gone());
             }
+            let is_listed = group.notes.contains(&offer);
             self.delete_notes(group, |it| *it == offer)?;
-            taken.set(Some(offer));
+            taken.set(is_listed.then_some(offer));
             self.list_notes_again(group)?;
         }
         // The cluster would open a disk that has lost data since the command began.
