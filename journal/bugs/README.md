@@ -615,3 +615,4 @@ These files still tell of an open case, which a later design has cured.
 - [`wait` hung on a rebooted node's reservation](wait-hangs-on-a-rebooted-node-s-reservation.md)
 - [The runbook for drives that are set aside zeroed parts of other disks](set-aside-drives-are-given-up.md)
 - [Two runbooks ended in a refusal on a node with several drives](no-new-data-folder-for-several-drives.md)
+- [Points were stored with success, and could never be restored](large-group-s-points-cannot-be-restored.md)

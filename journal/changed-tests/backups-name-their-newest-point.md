@@ -7,3 +7,5 @@ The author of the change wrote this. No limit, timing, workload or seed changed.
 | two that count a store's objects | They count one more, the disk's object under `_newest`. |
 | those that promote a mirror without its store | Their copy of the configuration has mode 0600. |
 | `a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part` | It gets the one disk with `--without`, and not with `--at`. That moment lacks a disk of the previous one, so `--at` alone is now refused too. |
+
+A tester checked these changes, and judged the first two as strict as before. The third no longer ran the refusal's own advice, and did not assert that `--at` alone is refused. It now does both.

@@ -30,6 +30,8 @@ const NEWEST: &str = "_newest";
 pub(crate) const VERSION: u32 = 1;
 pub(crate) const RECEIPT: &str = ".receipt";
 const MAX_MANIFEST_BYTES: usize = 256 << 10;
+/// Any number of disks can have a group's label.
+const MAX_NAMES_LEFT_OUT: usize = 64;
 
 /// One disk of one cluster.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +106,17 @@ pub(crate) struct Group {
     /// The names of the disks that had the group's label too, and that nothing was to store with it.
     #[serde(default)]
     pub(crate) left_out: Vec<String>,
+}
+
+impl Group {
+    /// One word, which no disk can have as its name, stands for too many names.
+    pub(crate) fn new(name: String, members: Vec<(u64, String)>, left_out: &[String]) -> Self {
+        let left_out = match left_out.len() {
+            ..=MAX_NAMES_LEFT_OUT => left_out.to_vec(),
+            count => vec![format!("unselected:{count}")],
+        };
+        Self { name, members, left_out }
+    }
 }
 
 mod as_text {
@@ -227,6 +240,11 @@ impl Backups<'_> {
             &format!("{}/{}.{id}.{:016x}", source.points(), mark.word(), rand::random::<u64>()),
             Vec::new(),
         )
+    }
+
+    pub(crate) fn put_manifest(&self, source: &Source, point: &Point, manifest: &Manifest) -> Result<()> {
+        let text = serde_json::to_vec(manifest).expect("it is plain data");
+        self.put_sealed(&source.manifest_of(point), &text, MAX_MANIFEST_BYTES)
     }
 
     pub(crate) fn manifest(&self, source: &Source, point: &Point) -> Result<Manifest> {

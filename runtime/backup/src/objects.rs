@@ -25,6 +25,7 @@ const OVERHEAD_BYTES: usize = 64 << 10;
 const SKIPPABLE_FRAME: u32 = 0x184d_2a50;
 const COMPRESSION_LEVEL: i32 = 1;
 pub(crate) const WRONG_KEY: &str = "wrong_key";
+pub(crate) const TOO_LONG: &str = "too_long";
 
 /// A stream's objects are numbered from 0, in one folder.
 #[derive(Clone)]
@@ -105,8 +106,13 @@ fn unseal(keys: &Keys, name: &str, sealed: &[u8], most_bytes: usize, mut plain: 
 }
 
 impl Backups<'_> {
-    /// For an object that is no part of a stream.
-    pub(crate) fn put_sealed(&self, name: &str, plain: &[u8]) -> Result<()> {
+    /// For an object that is no part of a stream. `most_bytes` is its reader's bound, so that nothing is stored in vain.
+    pub(crate) fn put_sealed(&self, name: &str, plain: &[u8], most_bytes: usize) -> Result<()> {
+        if plain.len() > most_bytes {
+            return Err(Problem::new(Kind::Invalid, TOO_LONG, "its description is too long to be read back")
+                .because(format!("{name} would have {} bytes, and the limit is {most_bytes}", plain.len()))
+                .next("put fewer disks into the group, or give them fewer labels"));
+        }
         self.store.put(name, seal(&self.keys, name, plain))
     }
 
@@ -245,6 +251,32 @@ impl Drop for Download<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    struct Nobody;
+
+    impl crate::Watcher for Nobody {
+        fn remark(&self, _: &str) {}
+
+        fn progress(&self, _: String, _: u64) -> Box<dyn Fn(u64) + '_> {
+            Box::new(drop)
+        }
+    }
+
+    #[test]
+    fn an_object_that_its_reader_would_refuse_is_not_stored() {
+        let folder = tempfile::tempdir().unwrap();
+        let (config, store) = (folder.path().join("backup.toml"), folder.path().join("store"));
+        let key = crate::NewKey::Generated { copy: None };
+        crate::init(&config, crate::Place { store: store.to_str().unwrap(), s3: None, key }, &Nobody)
+            .unwrap();
+        let backups = Backups::open(&config, &Nobody).unwrap();
+
+        backups.put_sealed("a/fits", &[7; 100], 100).unwrap();
+        let refused = backups.put_sealed("a/long", &[7; 101], 100).unwrap_err();
+
+        assert_eq!(backups.get_sealed("a/fits", 100).unwrap(), [7; 100]);
+        assert!(refused.code == TOO_LONG && !store.join("a/long").exists());
+    }
 
     #[test]
     fn an_object_opens_only_whole_under_its_own_name_and_with_its_own_key() {

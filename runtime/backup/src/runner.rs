@@ -98,7 +98,7 @@ impl Backups<'_> {
             self.watcher.remark(&format!("{disk} is in the group {name} too, and this backup will lack it"));
         }
         let members = given.values().map(|it| (it.id, it.name.clone())).collect();
-        Ok(Group { name: name.to_owned(), members, left_out: left_out.into_iter().collect() })
+        Ok(Group::new(name.to_owned(), members, &Vec::from_iter(left_out)))
     }
 
     fn store_manual(

@@ -82,11 +82,8 @@ impl Unit {
         let taken =
             |disk: &Disk| disk.snapshots.iter().find(|it| it.name == snapshot.name).map(|it| it.created);
         let members = self.disks.iter().filter(|disk| taken(disk).is_some_and(|it| it <= snapshot.created));
-        Some(Group {
-            name: self.group.clone()?,
-            members: members.map(|it| (it.id, it.name.clone())).chain(self.elsewhere.clone()).collect(),
-            left_out: self.left_out.clone(),
-        })
+        let members = members.map(|it| (it.id, it.name.clone())).chain(self.elsewhere.clone()).collect();
+        Some(Group::new(self.group.clone()?, members, &self.left_out))
     }
 }
 

@@ -10,7 +10,7 @@ use paddock_diff::{Checksum, Privacy, Settings};
 use crate::config::MANUAL;
 use crate::history::History;
 use crate::layout::{Group, Manifest, Mark, Point, PointId, Source, VERSION};
-use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Stream, Upload};
+use crate::objects::{DIFF_OBJECT_BYTES, FULL_OBJECT_BYTES, Stream, TOO_LONG, Upload};
 use crate::scrub::Turn;
 use crate::store::is_of_store;
 use crate::{Backups, Cluster, DAMAGED, Result, damaged, digest};
@@ -209,12 +209,13 @@ impl Backups<'_> {
             group: group.cloned(),
             ..self.store_snapshot(cluster, &folder, disk, snapshot, since)?
         };
-        // If this fails, the manifest may be there all the same. So the data stays.
         let persistent = self.through(self.store.persistent());
-        persistent.put_sealed(
-            &source.manifest_of(&point),
-            &serde_json::to_vec(&manifest).expect("it is plain data"),
-        )?;
+        // After any other failure, the manifest may be there all the same. So the data stays.
+        persistent.put_manifest(source, &point, &manifest).inspect_err(|problem| {
+            if problem.code == TOO_LONG {
+                _ = self.store.delete_folder(&folder);
+            }
+        })?;
         persistent.store.put(&source.receipt_of(&point), Vec::new())?;
         self.name_newest(source, &point)?;
         // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.

@@ -218,7 +218,7 @@ impl Backups<'_> {
     }
 
     fn put_sign(&self) -> Result<()> {
-        self.put_sealed(&format!("{SIGNS}/{}", self.keys.fingerprint()), &[])
+        self.put_sealed(&format!("{SIGNS}/{}", self.keys.fingerprint()), &[], 0)
     }
 
     /// A bucket's rule for old objects would otherwise expire or archive the sign, and so stop all backups.

@@ -46,7 +46,12 @@ fn a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part() {
     let said = refused(&rig, "backup restore --group web --suffix 2", "group_incomplete");
 
     assert!(said.contains("lacks data") && rig.admin().disk("os2").is_err(), "{said}");
-    assert_eq!(restored_disks(&rig, "--suffix 2 --without data"), ["os2"]);
+    let time = said.split("moment of ").nth(1).unwrap().split(" lacks").next().unwrap();
+    let again =
+        refused(&rig, &format!("backup restore --group web --suffix 2 --at {time}"), "group_incomplete");
+    assert!(again.contains("lacks data"), "{again}");
+    let advice = said.split("add ").nth(1).unwrap().split(" to restore").next().unwrap();
+    assert_eq!(restored_disks(&rig, &format!("--suffix 2 {advice}")), ["os2"]);
 }
 
 #[test]
@@ -85,6 +90,23 @@ fn a_moment_that_lacks_a_disk_of_its_vm_is_restored_only_without_that_disk_by_na
 
     let labels = rig.admin().disk("os2").unwrap().labels;
     assert!(labels.contains_key("backup") && !labels.contains_key("vm"), "a copy joins no group: {labels:?}");
+}
+
+#[test]
+fn a_point_does_not_grow_with_the_disks_that_only_share_its_group_s_label() {
+    let rig = small_cluster(1);
+    stored_vm(&rig);
+    for number in 0..65 {
+        rig.run(&format!("disk create scratch-{number} 1M --label vm=web"));
+    }
+    set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 9");
+    await_next_second();
+    rig.run("backup run --once");
+
+    let said = refused(&rig, "backup restore --group web --suffix 2", "group_incomplete");
+
+    assert!(said.contains("lacks unselected:65\""), "{said}");
+    assert_eq!(restored_disks(&rig, "--suffix 2 --without unselected:65"), ["os2", "data2"]);
 }
 
 #[test]

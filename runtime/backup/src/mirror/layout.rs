@@ -146,7 +146,9 @@ impl Mirrors<'_> {
         if !group.notes.contains(&note) {
             let object = group.object_of(&note);
             match note {
-                Note::Claim { .. } => self.backups.put_sealed(&object, group.name().as_bytes())?,
+                Note::Claim { .. } => {
+                    self.backups.put_sealed(&object, group.name().as_bytes(), MAX_NAME_BYTES)?
+                }
                 _ => self.backups.store.put(&object, Vec::new())?,
             }
             group.notes.push(note);
@@ -167,7 +169,9 @@ impl Mirrors<'_> {
 
     pub(super) fn put_parts(&self, group: &mut Group, note: Note, disks: Vec<Part>) -> Result<()> {
         let text = serde_json::to_vec(&Parts { version: VERSION, disks }).expect("it is plain data");
-        self.backups.put_sealed(&group.object_of(&note), &text).map(|()| group.notes.push(note))
+        self.backups
+            .put_sealed(&group.object_of(&note), &text, MAX_PARTS_BYTES)
+            .map(|()| group.notes.push(note))
     }
 
     pub(super) fn parts(&self, group: &Group, note: &Note) -> Result<Vec<Part>> {

@@ -81,9 +81,11 @@ pub fn enable(
     })?;
     if mirrors.backups.published(name)?.as_ref() != Some(&mirror) {
         let text = toml::to_string(&mirror).expect("it is plain data");
-        mirrors
-            .backups
-            .put_sealed(&format!("{}/{:020}", folder_of(name, "policy"), now_ms()), text.as_bytes())?;
+        mirrors.backups.put_sealed(
+            &format!("{}/{:020}", folder_of(name, "policy"), now_ms()),
+            text.as_bytes(),
+            MAX_POLICY_BYTES,
+        )?;
     }
     mirrors.announce(name).map(|()| disks)
 }
