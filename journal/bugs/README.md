@@ -133,6 +133,8 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [`--keep` ignored a pool's quota](keep-ignores-a-pool-s-quota.md)
+- [The command after `drive add` did not know the drive](added-drive-is-unknown.md)
 - [A given-up write landed after a reader's read, or after a snapshot and a reconnection](given-up-write-lands-after-an-outside-read.md)
 - [A take-over during a migration fenced only the source](take-over-left-a-migration-s-destination.md)
 - [A token left the list while its client could still write](token-left-the-list-while-it-could-write.md)

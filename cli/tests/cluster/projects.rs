@@ -270,6 +270,21 @@ fn a_nightly_job_makes_room_in_a_full_quota_but_removes_nothing_in_vain() {
 }
 
 #[test]
+fn a_nightly_job_makes_room_in_a_pool_s_full_quota_but_removes_nothing_in_vain() {
+    let rig = small();
+    let shop = Limited::join(&rig, "shop-script", "--project shop");
+    shop.run("disk create web 16M");
+    rig.run("project quota shop 48M --pool default");
+
+    (1..=4).for_each(|night| shop.run(&format!("disk snapshot web night-{night} --keep 2")));
+    rig.run("project quota shop 1G");
+    rig.run("project quota shop 32M --pool default");
+    shop.is_refused("over_quota", &["disk snapshot web night-5 --keep 2"]);
+
+    assert!(rig.admin().disk("web").unwrap().snapshots.iter().map(|it| &it.name).eq(["night-3", "night-4"]));
+}
+
+#[test]
 fn a_nightly_job_goes_on_in_a_full_quota_after_a_roll_back() {
     let rig = small();
     let shop = Limited::join(&rig, "shop-script", "--project shop");

@@ -63,6 +63,11 @@ impl AccessControl {
         self.disks_of(project).map(|disk| self.footprint_of(disk)).fold(0, u64::saturating_add)
     }
 
+    /// The part of [`Self::footprint`] that is in the pool.
+    pub fn footprint_in_pool(&self, project: &str, pool: &str) -> u64 {
+        self.sum_in_pool(project, pool, |disk| self.footprint_of(disk))
+    }
+
     fn footprint_of(&self, disk: &Disk) -> u64 {
         disk.size.saturating_mul(self.counted_layers(disk) as u64)
     }
@@ -82,9 +87,7 @@ impl AccessControl {
 
     /// Like `State::check_quotas`, for a command of the project's own.
     pub fn check_footprint(&self, before: &Self, project: &str) -> Outcome {
-        self.check_in_pools(before, project, |state, pool| {
-            state.sum_in_pool(project, pool, |disk| state.footprint_of(disk))
-        })?;
+        self.check_in_pools(before, project, |state, pool| state.footprint_in_pool(project, pool))?;
         let Some(quota) = self.quota(project) else { return Ok(()) };
         let needed = self.footprint(project);
         if needed > quota && needed > before.footprint(project) {

@@ -1,6 +1,7 @@
 //! Listing, adding, replacing and removing drives. What names a path is under `/self`, since only that host has it.
 
 use std::num::NonZeroU16;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -12,6 +13,7 @@ use paddock_membership::{
 };
 use paddock_types::{DriveId, NodeId};
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
@@ -20,6 +22,7 @@ use super::nodes::{describe_preview, describe_state, find_node};
 use super::{ApiError, JsonResult};
 
 const MAX_PATH_BYTES: usize = 512;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -58,7 +61,20 @@ pub(super) async fn add(State(cluster): State<Cluster>, Json(new): Json<NewDrive
     cluster.note(format!("drive add {} {}", cluster.handle.name(), for_the_log(&new)?)).await?;
     let number =
         cluster.handle.add_drive(new.path.into(), new.capacity_bytes).await.map_err(drive_problem)?;
-    Ok(Json(Name { name: format!("{}/{number}", cluster.handle.name()) }))
+    Ok(name_once_joined(&cluster, number).await)
+}
+
+/// Waits until the log has the drive, so that the caller's next request finds it. A drive that cannot join yet stays
+/// configured, and is named all the same.
+async fn name_once_joined(cluster: &Cluster, number: u16) -> Json<Name> {
+    let (node, mut view) = (cluster.handle.name(), cluster.handle.view());
+    let joined = async {
+        while !view.is_present(NodeId::of(node).drive(number)) {
+            view = cluster.view_after(&view).await;
+        }
+    };
+    _ = timeout(JOIN_TIMEOUT, joined).await;
+    Json(Name { name: format!("{node}/{number}") })
 }
 
 /// Put a new drive in the place of one of this node's that does not work
@@ -79,7 +95,7 @@ pub(super) async fn replace(
         view.check_loss_of_drive(NodeId::of(handle.name()).drive(number.get()))?;
     }
     handle.replace_drive(number, new.path.into(), new.capacity_bytes).await.map_err(drive_problem)?;
-    Ok(Json(Name { name: format!("{}/{number}", handle.name()) }))
+    Ok(name_once_joined(&cluster, number.get()).await)
 }
 
 /// Check that this node would take a drive, without touching it

@@ -2,7 +2,7 @@
 //! a platform's snapshot.
 
 use paddock_admin_types::{Kind, Problem, SnapshotBatch};
-use paddock_membership::{Command, Disk, Refusal, Snapshot, View};
+use paddock_membership::{Command, Disk, PoolId, Refusal, Snapshot, View};
 use paddock_types::DiskId;
 
 pub(super) struct Retention<'a> {
@@ -45,7 +45,7 @@ impl<'a> Retention<'a> {
         disks.flat_map(|disk| self.surplus_of(view, disk).into_iter().rev().map(|it| (disk.id, it))).collect()
     }
 
-    /// The groups whose new snapshots can be made to fit the project's quota, and the snapshots that must go for that.
+    /// The groups whose new snapshots can be made to fit the project's quotas, and the snapshots that must go for that.
     /// If not all fit, those that can free nothing are left out, as when their oldest snapshot is being read.
     pub(super) fn room_in_quota<'v>(
         &self,
@@ -73,10 +73,10 @@ impl<'a> Retention<'a> {
         project: &str,
     ) -> Option<Vec<(DiskId, &'v Snapshot)>> {
         let ready = groups.iter().filter(|group| view.check_group(group, self.newest).is_ok()).flatten();
-        let (mut surplus, mut after, mut needed) = (Vec::new(), view.state().clone(), 0);
+        let (mut surplus, mut after, mut growing) = (Vec::new(), view.state().clone(), Vec::new());
         for disk in ready.filter_map(|&id| view.disk(id)) {
             if disk.history.snapshot_named(self.newest).is_none() && disk.history.pending.is_none() {
-                needed += disk.size;
+                growing.push(disk);
             }
             for snapshot in self.all_but((self.keep - 1).max(1), view, disk) {
                 let removal = Command::RemoveSnapshot { disk: disk.id, name: snapshot.name.clone() };
@@ -84,8 +84,18 @@ impl<'a> Retention<'a> {
                 surplus.push((disk.id, snapshot));
             }
         }
-        let fits = view.quota(project) >= Some(after.footprint(project).saturating_add(needed));
-        fits.then_some(surplus)
+        let fits = |quota: u64, used: u64, pool: Option<PoolId>| {
+            let disks = growing.iter().filter(|disk| pool.is_none_or(|pool| disk.pool == pool));
+            let needed = disks.map(|disk| disk.size).fold(0, u64::saturating_add);
+            needed == 0 || used.saturating_add(needed) <= quota
+        };
+        let fits_pools = view.pool_quotas_of(project).all(|(name, quota)| {
+            let used = after.footprint_in_pool(project, name);
+            view.find_pool(Some(name)).ok().is_none_or(|pool| fits(quota, used, Some(pool)))
+        });
+        let fits_overall =
+            view.quota(project).is_none_or(|quota| fits(quota, after.footprint(project), None));
+        (fits_pools && fits_overall && !growing.is_empty()).then_some(surplus)
     }
 
     fn all_but<'d>(&self, spared: u32, view: &View, disk: &'d Disk) -> Vec<&'d Snapshot> {

@@ -68,6 +68,15 @@ fn drives_are_added_removed_and_replaced_with_no_restart_and_stay_so_after_one()
 }
 
 #[test]
+fn the_next_command_knows_a_drive_that_was_just_added() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..crate::rig::options() });
+    for number in 2..=6 {
+        rig.run(&format!("drive add n2 {} --capacity 256M", rig.new_folder(&format!("new-{number}"))));
+        assert_eq!(rig.numbers_of("n2").last(), Some(&number));
+    }
+}
+
+#[test]
 fn what_cannot_be_a_drive_is_refused_and_so_is_giving_up_one_that_may_be_needed() {
     let rig = hosts(3, false);
     rig.filled_disks(2);
