@@ -1,10 +1,12 @@
 //! A disk's copies stay in its pool, and the trouble of one pool is not another's.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::time::Duration;
 
 use paddock_admin_types::{Disk, Health, Pool};
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Area, Disks};
 
 use crate::rig::{self, PADDOCK, Rig, USED_BYTES, WAIT_TIMEOUT, keeps_writing, steady, succeed, until};
@@ -189,4 +191,39 @@ fn a_drained_node_changes_its_pool_under_load() {
     assert_eq!(rig.member("n7").pool, "slow");
     assert!(rig.member("n7").slots > 0);
     disks.iter_mut().for_each(|it| it.read_back().unwrap().assert_clean());
+}
+
+#[test]
+fn a_wait_for_a_drain_succeeds_although_another_pool_has_too_few_zones() {
+    let rig = Rig::with(&Options { nodes: 4, ..rig::options() });
+    rig.run("disk create vm 64M");
+    rig.run("pool create slow");
+    rig.await_members(&rig.add_to(Some("slow"), 1).unwrap()).unwrap();
+    rig.until_status("the new pool lacks zones", |status| {
+        status.exceptions.iter().any(|it| it.code == "TOO_FEW_ZONES")
+    });
+
+    let drain = rig.attempt("node drain n2 --wait");
+
+    expect_failure("the copying cannot be finished", || assert!(drain.status.success(), "{drain:?}"));
+    until("the drain has ended", || rig.member("n2").slots == 0);
+}
+
+#[test]
+fn a_roll_of_one_pool_runs_its_command_on_no_node_of_another_pool_s_interrupted_roll() {
+    let rig = two_pools(&rig::options());
+    let nodes_of_failed_roll = |pool: &str| {
+        let file = rig.dir().join(format!("asked-by-{pool}"));
+        let mut roll = rig.command(&format!("maintenance roll --no-reboot --yes --pool {pool} --exec"));
+        let output = roll.arg(format!("echo {{}} >> {}; false", file.display())).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("the command failed for"), "{output:?}");
+        Vec::from_iter(fs::read_to_string(file).unwrap().lines().map(String::from))
+    };
+    assert!(nodes_of_failed_roll("slow").iter().all(|it| SLOW.contains(&it.as_str())));
+
+    let asked = nodes_of_failed_roll("default");
+
+    expect_failure("of another pool", || {
+        assert!(asked.iter().all(|it| FAST.contains(&it.as_str())), "{asked:?} are of another pool");
+    });
 }

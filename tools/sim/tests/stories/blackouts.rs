@@ -227,3 +227,29 @@ fn with_whole_copies_trusted_a_guest_goes_on_without_a_host_that_the_blackout_ki
     cluster.settle();
     assert_eq!(cluster.replicas(block).map(|node| cluster.copy_on(node, block)), [Some("wednesday"); 3]);
 }
+
+#[test]
+fn whole_copies_are_trusted_although_one_of_their_hosts_failed_just_before_the_blackout() {
+    let is_read = |fails_early: bool| {
+        let (mut cluster, guest, block) = monday(Sim::new().nodes(8));
+        cluster.close(guest);
+        cluster.command(Command::TrustWholeCopies(true));
+        cluster.command(Command::SetGrace(30 * SECOND));
+        cluster.run_for(cluster.lease() * 2);
+        let [early, dead, _] = cluster.replicas(block);
+        if fails_early {
+            cluster.stop(early, Ending::PowerLoss);
+            cluster.wait_until(|cluster| cluster.slot(block).stand_in().is_some());
+            cluster.run_for(SECOND);
+        }
+        cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+        cluster.nodes_but(&[dead]).into_iter().for_each(|node| cluster.launch(node));
+        let guest = cluster.open(guest.gateway, block);
+        let read = cluster.begin_read(guest, block);
+        cluster.comes_within(120 * SECOND, |cluster| cluster.has_ended(read))
+    };
+
+    assert!(is_read(false));
+    let is_read = is_read(true);
+    paddock_known_issue::expect_failure("the read waits", || assert!(is_read, "the read waits"));
+}

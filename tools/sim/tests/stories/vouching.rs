@@ -2,8 +2,8 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Standing};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
-use paddock_types::DiskId;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_types::{DiskId, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody};
 
 use crate::{minutes, monday, seven_nodes};
@@ -146,4 +146,28 @@ fn after_such_a_blackout_no_vouch_verifies_a_drive_that_has_lost_a_write() {
     let (mut cluster, _, block) = black_out_the_nodes(true);
     cluster.run_for(minutes(1));
     assert!(cluster.state().is_stalled(cluster.slot_id(block)));
+}
+
+#[test]
+fn a_gateway_vouches_after_a_blackout_for_drives_that_its_guest_has_yet_to_use() {
+    let is_read = |has_used_them: bool| {
+        let mut cluster = Sim::new().nodes(9).start();
+        let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+        let objects = (1..64).map(|it| first.plus(it * u64::from(OBJECT_BLOCKS)));
+        let used = cluster.replicas(first);
+        let shared = |it: &Block| cluster.replicas(*it).iter().filter(|it| used.contains(it)).count();
+        let block = objects.min_by_key(shared).unwrap();
+        let dead = cluster.replicas(block).into_iter().max_by_key(|it| used.contains(it)).unwrap();
+        let guest = cluster.open(cluster.gateway(1), first);
+        cluster.write(guest, if has_used_them { block } else { first }, "tuesday");
+        cluster.run_for(cluster.lease() * 2);
+        cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+        cluster.nodes_but(&[dead]).into_iter().for_each(|node| cluster.launch(node));
+        let read = cluster.begin_read(guest, block);
+        cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read))
+    };
+
+    assert!(is_read(true));
+    let is_read = is_read(false);
+    expect_failure("the read waits", || assert!(is_read, "the read waits"));
 }
