@@ -494,8 +494,8 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     # A VM that was started without a token keeps its disk.
     return 1 if !is_saved_memory($disk) && !paddock_unless(qr/^in_use$/, $scfg, token_command(), $disk);
     # Proxmox may be about to load a snapshot's memory, with which it has rolled the disks back, or to plug the disk into
-    # a VM that has migrated.
-    admit_loaded_guest($scfg, $disk) if !$migrates;
+    # a VM that has migrated. Or it has just allocated the volume, to copy a migrating VM's disk into it.
+    admit_loaded_guest($scfg, $disk) if !$migrates || paddock($scfg, qw(disk info), $disk)->{unwritten};
     return 1;
 }
 

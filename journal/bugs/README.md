@@ -6,6 +6,7 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 
 ## Open
 
+- [A Cinder attachment in the mode `ro` can write if the volume's flag is `False`](cinder-drops-the-mode.md)
 - [A gateway that never returns keeps the cluster degraded (open)](gone-writer-keeps-the-cluster-degraded.md)
 - [A gateway's restart stalls a migrating guest's disk for a pass over its memory](keeper-stalls-a-disk-for-a-pass.md)
 - [`disk recover` overlooks a snapshot's older data](recovery-overlooks-a-snapshot.md)
@@ -135,6 +136,10 @@ These files still tell of an open case, which a later design has cured.
 
 - [`--keep` ignored a pool's quota](keep-ignores-a-pool-s-quota.md)
 - [The command after `drive add` did not know the drive](added-drive-is-unknown.md)
+- [A restarted gateway kept the memory of VMs that had ended](successor-inherits-guest-memory.md)
+- [A read-only device showed as writable once its disk had grown](read-only-device-turns-writable.md)
+- [A migrating VM could not move its disks onto Paddock](proxmox-vm-cannot-migrate-onto-paddock.md)
+- [A Cinder attachment that was deleted while it connected left its token](cinder-attachment-is-deleted-while-it-connects.md)
 - [A given-up write landed after a reader's read, or after a snapshot and a reconnection](given-up-write-lands-after-an-outside-read.md)
 - [A take-over during a migration fenced only the source](take-over-left-a-migration-s-destination.md)
 - [A token left the list while its client could still write](token-left-the-list-while-it-could-write.md)

@@ -133,6 +133,20 @@ fn a_host_is_told_each_time_that_its_disk_grows() {
 }
 
 #[test]
+fn a_read_only_namespace_stays_write_protected_when_its_disk_grows() {
+    const ATTRIBUTES: usize = 99;
+    let (rig, _) = attached();
+    let mut host = connect(&rig.issue("vm --host g1 --read-only"));
+    let mut identity = || fetch(&mut host.admin, &Command::identify(NAMESPACE));
+    assert_eq!(identity()[ATTRIBUTES], 1);
+
+    rig.run("disk grow vm 256M");
+
+    until("the host is told", || identity()[..8] == (256 * MIB / 512).to_le_bytes());
+    assert_eq!(identity()[ATTRIBUTES], 1, "it shows as writable");
+}
+
+#[test]
 fn both_queues_of_a_controller_outlast_a_restart_in_the_middle_of_a_capsule() {
     let (rig, issued) = attached();
     let Controller { mut admin, mut io } = connect(&issued);

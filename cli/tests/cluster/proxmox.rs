@@ -6,6 +6,7 @@ use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 
 use crate::nbd::{reconfigure, small_cluster};
@@ -66,4 +67,48 @@ fn a_storage_keeps_its_volumes_in_its_pool_and_shows_that_pool_s_space() {
 
     assert_eq!(rig.admin().disk("hdd.vm-1-a").unwrap().pool, "slow");
     assert_eq!(free, (128 << 20).to_string());
+}
+
+#[test]
+fn a_cloud_init_drive_that_is_mapped_is_exported() {
+    let export = "open(my $output, '>', '/dev/null');
+        $plugin->volume_export($scfg, 'pool', $output, 'vm-1-cloudinit', 'raw+size', undef, undef, 0)";
+    let (_rig, mut call) = beside_a_mapping("pool.vm-1-cloudinit", "g1", export);
+    expect_failure("in use", || _ = succeed(&mut call));
+}
+
+#[test]
+fn a_cloud_init_drive_that_its_vm_s_former_host_has_left_mapped_is_deleted() {
+    let (_rig, mut call) =
+        beside_a_mapping("pool.vm-1-cloudinit", "g2", "$plugin->free_image('pool', $scfg, 'vm-1-cloudinit')");
+    expect_failure("in use", || _ = succeed(&mut call));
+}
+
+#[test]
+fn a_volume_whose_snapshot_was_left_mapped_is_deleted() {
+    let (_rig, mut call) = beside_a_mapping(
+        "pool.vm-1-disk-0@monday",
+        "g1",
+        "$plugin->free_image('pool', $scfg, 'vm-1-disk-0')",
+    );
+    expect_failure("in use", || _ = succeed(&mut call));
+}
+
+/// A call of the plugin on `host`, while g1 has no guest, but the token that `disk map` makes for the export.
+fn beside_a_mapping(export: &str, host: &str, call: &str) -> (Rig, Command) {
+    let rig = small_cluster(2);
+    let disk = export.split('@').next().unwrap();
+    rig.run(&format!("disk create {disk} 1M --label project=proxmox"));
+    rig.run(&format!("disk snapshot {disk} monday"));
+    let mut token = rig.command(&format!("attachment create {export} --host g1"));
+    succeed(token.args(["--label", "disk map"]));
+    fs::create_dir_all(rig.dir().join("nodes/g1")).unwrap();
+    let program = format!(
+        "my ($bin, $config, $g1, $g2, $folder) = map {{/(.*)/}} @ARGV; %ENV = (PATH => $bin);
+        ($Proxmox::HOST, $PVE::Storage::Custom::PaddockPlugin::HOSTS) = ('{host}', qq($folder/nodes));
+        my $plugin = 'PVE::Storage::Custom::PaddockPlugin';
+        my $scfg = {{'paddock-config' => $config, 'paddock-socket' => ${host}}}; {call}"
+    );
+    let perl = perl(&rig, &["-MProxmox", "-MPaddockPlugin", "-e", &program]);
+    (rig, perl)
 }

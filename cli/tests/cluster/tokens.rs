@@ -7,6 +7,7 @@ use paddock_admin_types::{
     AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, NodeState, VoterState,
 };
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::Client;
 use paddock_load::nbd::{Map, Mapper};
 
@@ -38,6 +39,17 @@ fn two_hosts() -> Rig {
     let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold: Duration::from_secs(1), ..rig::options() });
     rig.run("disk create vm 16M");
     rig
+}
+
+#[test]
+fn a_standby_s_first_write_succeeds_although_the_writer_s_token_was_never_used() {
+    let rig = two_hosts();
+    rig.issue("vm --host g1");
+    let mut standby = open(&rig.issue("vm --host g2 --standby")).unwrap();
+
+    let written = standby.write(0, &[1; 512]);
+
+    expect_failure("it is hung up on", || assert!(written.is_ok(), "it is hung up on: {written:?}"));
 }
 
 #[test]

@@ -19,10 +19,12 @@ from paddock_cinder.api import Api, Refused
 from paddock_cinder.disks import INSTANCE_SEPARATOR, Disks, Json
 from paddock_cinder.records import (
     Records,
+    are_all_deleted,
     clear_placeholders,
     instance_of,
     is_of_another,
     placeholders,
+    reservations,
     store_placeholders,
 )
 
@@ -172,7 +174,7 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
     @_reported
     def initialize_connection(self, volume: Volume, connector: Json, **kwargs: Any) -> Json:
         """A second attachment must be for the same instance, so one on another host is for its migration."""
-        host = connector["host"]
+        host, reserved = connector["host"], reservations(volume)
         self._disks.remove_tokens(volume.name, None, IMAGE_COPY)
         self._apply_limits(volume)
         with lockutils.lock(f"paddock-{volume.id}"):
@@ -186,6 +188,9 @@ class PaddockDriver(driver.VolumeDriver):  # type: ignore[misc]
                     advice = "force a detachment first, or delete the volume's attachments to other instances"
                     raise Refused({"code": "in_use", "message": message, "next": advice})
             store_placeholders(volume, host)
+            if are_all_deleted(volume, reserved):
+                message = f"the attachment of {volume.name} was deleted while it was being connected"
+                raise Refused({"code": "conflict", "message": message, "next": "attach the volume again"})
             # The attachments of one host share a token, also one that does not name their instance.
             named = next((it["instance"] for it in tokens if it["host"] == host), instance_of(volume))
             suffix = named and INSTANCE_SEPARATOR + named

@@ -65,6 +65,16 @@ def placeholders(volume: Volume) -> list[Json]:
     return [it.connector for it in _of_volume(volume) if IS_PLACEHOLDER in (it.connector or {})]
 
 
+def reservations(volume: Volume) -> set[str]:
+    """The ids of the records that Cinder would delete without telling the driver."""
+    return {it.id for it in _of_volume(volume) if it.attach_status == VolumeAttachStatus.RESERVED}
+
+
+def are_all_deleted(volume: Volume, ids: set[str]) -> bool:
+    """False for no ids, since Cinder's own copies have no record."""
+    return bool(ids) and ids.isdisjoint(it.id for it in _of_volume(volume))
+
+
 def store_placeholders(volume: Volume, host: str) -> None:
     """Cinder does not say which attachment it connects, so each that has yet to be connected gets one."""
     for record in _of_volume(volume):

@@ -323,6 +323,24 @@ def test_a_volume_whose_read_only_flag_was_cleared_can_be_written(backend, clust
     assert works(cluster.uri(volume.name, "g1"), "write 0 4k")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: Cinder drops the mode")
+def test_an_attachment_in_the_mode_ro_cannot_write_although_the_flag_was_cleared(backend, cluster):
+    volume = backend.volume()
+    volume.admin_metadata_update({"readonly": "False"}, False)
+    backend.attachment(volume, "g1", "ro")
+    if works(cluster.uri(volume.name, "g1"), "write 0 4k"):
+        pytest.fail("it writes")
+
+
+def test_an_attachment_that_is_deleted_while_it_is_connected_leaves_no_token(backend, cluster):
+    volume = backend.volume()
+    record = backend.reserve(volume)
+    stall = mock.patch.object(backend.driver, "_apply_limits", side_effect=lambda _: backend.delete(record))
+    with stall, pytest.raises(exception.CinderException):
+        backend.manager.attachment_update(backend.context, volume, {"host": "g1"}, record.id)
+    assert cluster.run(f"attachment list {volume.name}") == []
+
+
 @pytest.mark.parametrize("hosts", [["g1"], ["g1", "g1"], ["g2", "g1"]])
 def test_a_volume_is_deleted_after_an_attachment_whose_connector_was_never_stored(backend, cluster, hosts):
     volume = backend.volume()

@@ -225,6 +225,18 @@ subtest 'a VM that was started without a token keeps its disk, and gets a token 
     on('g1');
 };
 
+subtest 'a migrating VM gets a volume that was allocated for it, but no used one that its source does not have' => sub {
+    my $new = $plugin->alloc_image('pool', $scfg, 112, 'raw', undef, 8192);
+    on('g2');
+    is(refusal(sub { start($new, qw(-incoming defer)) }), 'none');
+    $plugin->deactivate_volume('pool', $scfg, $new);
+    start($new)->io('write -q 0 4k');
+    $plugin->deactivate_volume('pool', $scfg, $new);
+    like(refusal(sub { start($new, qw(-incoming defer)) }), qr/QEMU has ended/);
+    $plugin->free_image('pool', $scfg, $new);
+    on('g1');
+};
+
 subtest 'a template is streamed to another storage, and its clone outlives it' => sub {
     my $template = $plugin->create_base('pool', $scfg, $volume);
     like(refusal(sub { $plugin->volume_resize($scfg, 'pool', $template, 32 << 20) }), qr/template/);

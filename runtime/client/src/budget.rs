@@ -172,6 +172,24 @@ mod tests {
     }
 
     #[test]
+    fn large_reads_of_many_disks_take_no_more_than_the_worker_s_budget_and_their_reserves() {
+        const DISKS: usize = 100;
+        const READ_BYTES: usize = 32 << 20;
+        let mut worker = WorkerBudget::default();
+        for _ in 0..DISKS {
+            let (mut disk, mut client) = Default::default();
+            let mut budgets = Budgets { worker: &mut worker, disk: &mut disk, client: &mut client };
+            if budgets.can_afford() {
+                budgets.charge(RequestCost::of_data(32 << 20));
+            }
+        }
+
+        let is_bounded = worker.held_bytes() <= MAX_WORKER_BYTES + READ_BYTES + DISKS * DISK_RESERVE_BYTES;
+
+        expect_failure("each disk has a read", || assert!(is_bounded, "each disk has a read"));
+    }
+
+    #[test]
     fn small_requests_on_another_connection_do_not_starve_a_large_one_while_other_disks_are_stalled() {
         let (worker, disk) = (&mut exhausted_worker(), &mut DiskBudget::default());
         Budgets { worker, disk, client: &mut ClientBudget::default() }.charge(RequestCost::of_data(4096));

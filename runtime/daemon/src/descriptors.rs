@@ -22,3 +22,16 @@ pub(crate) fn prepare() {
     // The table never shrinks. A failure only leaves it to grow later.
     _ = fcntl_dupfd_cloexec(io::stderr(), highest.into());
 }
+
+/// Call this just before starting a program, which then inherits only its standard streams.
+///
+/// The `vhost` crate receives a hypervisor's files without that flag. A program that inherited a guest's memory would not
+/// know of it, and so would never free it.
+#[expect(unsafe_code, reason = "`rustix` has no `close_range`")]
+pub(crate) fn close_all_on_exec() {
+    // SAFETY: with this flag the call closes nothing, and it touches no memory.
+    if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) } != 0 {
+        let error = io::Error::last_os_error();
+        tracing::warn!(%error, "the new process may keep the memory of VMs that have ended");
+    }
+}

@@ -11,7 +11,7 @@ use std::{env, io, thread};
 
 use crate::gateway::succession;
 use crate::shared::Shared;
-use crate::{flush_log, systemd};
+use crate::{descriptors, flush_log, systemd};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A turn counts as hung after this many looks. Those are counted, and not the time, because a process that was stopped
@@ -39,6 +39,7 @@ fn watch(threads: &Watched) {
     tracing::error!("one of this gateway's threads has hung, so the gateway starts again");
     if !systemd::trigger_watchdog() {
         flush_log();
+        descriptors::close_all_on_exec();
         let mut arguments = env::args_os();
         let error = Command::new(arguments.next().unwrap_or_default())
             .args(arguments)

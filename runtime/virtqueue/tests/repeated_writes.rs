@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use paddock_gateway::{Export, Io, Outcome};
+use paddock_known_issue::expect_failure;
 use paddock_virtqueue::{DirtyLog, Memory, Overlaps, PART_BYTES, Ring, SECTOR_BYTES, start_ring, stop_ring};
 use rand::prelude::*;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_T_IN, VIRTIO_BLK_T_OUT};
@@ -229,6 +230,19 @@ impl Scene {
         self.serve_to_the_end();
         has_read && self.history != [0, OLD, NEW]
     }
+}
+
+#[test]
+fn a_request_for_other_bytes_passes_one_that_waits_for_a_stalled_write() {
+    let mut scene = Scene::new();
+    scene.queues[0].write(OLD);
+    scene.begin(0).unwrap();
+    scene.queues[0].read(TARGET, 512);
+    scene.queues[0].read(0, 512);
+
+    let next = scene.begin(0);
+
+    expect_failure("the queue stands still", || assert!(next.is_some(), "the queue stands still"));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Disks come in from Ceph, and from other NBD servers.
 
+mod block_sizes;
+
 use std::io::{self, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Child, Command, Stdio};

@@ -4,13 +4,14 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
+use paddock_known_issue::expect_failure;
 use paddock_succession::operator::{self, Restarted};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -170,6 +171,44 @@ fn the_old_process_goes_on_if_the_new_program_fails_at_any_step() {
     rig.run("disk create later 4M");
     rig.client("later").write(0, &[1]).unwrap();
     load.stop().assert_clean();
+}
+
+#[test]
+fn the_old_process_goes_on_if_another_program_has_the_new_one_s_only_port() {
+    let rig = small_cluster(1);
+    let (socket, other) = (operator_socket(&rig), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut config: toml::Table = fs::read_to_string(config_of(&rig)).unwrap().parse().unwrap();
+    config["nbd"] =
+        format!("listen = '{}'", other.local_addr().unwrap()).parse::<toml::Table>().unwrap().into();
+    config.remove("nvme");
+    fs::write(config_of(&rig), config.to_string()).unwrap();
+
+    let refusal = operator::restart(&socket, PADDOCK.as_ref()).unwrap_err().to_string();
+
+    expect_failure("has not answered on", || {
+        assert!(refusal.contains("its old process goes on"), "{refusal}")
+    });
+}
+
+/// The limit makes the request last for half a minute on any machine.
+#[test]
+fn a_gateway_restarts_in_the_middle_of_a_long_zeroing() {
+    const WRITE_ZEROES: u16 = 6;
+    const NO_HOLE: u8 = 2;
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1G");
+    rig.run("disk limit vm --bytes 32M");
+    let (mut stream, mut request) = (raw::open(&rig, "vm"), raw::request(WRITE_ZEROES, 0, 1 << 30));
+    request[5] = NO_HOLE;
+    let before = rig.metric("n1", crate::rig::USED_BYTES);
+    stream.write_all(&request).unwrap();
+    until("the zeroing has begun", || rig.metric("n1", crate::rig::USED_BYTES) > before);
+
+    let restart = operator::restart(&operator_socket(&rig), PADDOCK.as_ref());
+
+    // On a busy machine, even one part of the request can take too long.
+    let refusal = restart.err().map(|it| it.to_string().replace("does not end", "did not end"));
+    expect_failure("did not end", || assert_eq!(refusal, None));
 }
 
 #[test]

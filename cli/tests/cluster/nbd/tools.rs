@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use paddock_known_issue::expect_failure;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -130,6 +131,19 @@ fn the_jobs_of_fio_may_overwrite_each_other() {
         let job = format!("--rw=randwrite --iodepth=8 --loops=8 --numjobs=4 {kind}");
         succeed(&mut tool(&format!("fio --name=all --ioengine=nbd --uri={} {job}", rig.uri("vm"))));
     }
+}
+
+#[test]
+fn the_jobs_of_fio_may_overwrite_each_other_with_a_token() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let uri = rig.issue("vm --host g1").uri;
+    let job = "--rw=randwrite --iodepth=8 --loops=8 --numjobs=4 --thread";
+
+    let run = tool(&format!("fio --name=all --ioengine=nbd --uri={uri} {job}")).output().unwrap();
+
+    let log = fs::read_to_string(rig.process("g1").log).unwrap();
+    expect_failure("hanging up", || assert!(run.status.success(), "{log}"));
 }
 
 #[test]

@@ -225,6 +225,25 @@ fn a_new_token_gets_its_socket_after_a_restart_beside_another_socket() {
 }
 
 #[test]
+fn a_restarted_gateway_lets_go_of_the_memory_of_a_vm_that_has_left() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 4M");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    rig.restart(&["g1"]).unwrap();
+    let descriptors = format!("/proc/{}/fd", rig.process("g1").pid.unwrap());
+    let has_memory = || {
+        let mut files = fs::read_dir(&descriptors).unwrap().flatten().flat_map(|it| fs::read_link(it.path()));
+        files.any(|it| it.to_string_lossy().starts_with("/memfd:guest"))
+    };
+    assert!(has_memory());
+
+    drop(guest);
+
+    until("the memory is closed", || !has_memory());
+}
+
+#[test]
 fn a_token_of_a_disk_with_the_longest_name_gets_a_socket_that_can_be_reached() {
     let (rig, name) = (small_cluster(1), "x".repeat(128));
     rig.offer_vhost("g1", "");

@@ -3,6 +3,7 @@
 
 use std::os::unix::fs::FileExt;
 
+use paddock_known_issue::expect_failure;
 use paddock_nbd_client::{Client, Uri};
 
 use super::hypervisor::{DATA, Hypervisor};
@@ -68,6 +69,27 @@ fn a_stalled_write_takes_no_more_memory_with_each_pause_of_its_guest() {
     guest.start_queues().unwrap();
     guest.await_success();
     assert_eq!(read_after_a_reset(&mut guest), NEW);
+}
+
+#[test]
+fn a_stalled_read_takes_no_more_memory_with_each_pause_of_its_guest() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "workers = 1");
+    rig.run("disk create vm 4M");
+    let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let _partition = rig.cut_off(&["g1".to_owned()]);
+    begin_after_a_reset(&mut guest, false);
+    let held = || rig.metric("g1", r#"paddock_gateway_held_bytes{worker="0"}"#);
+    until("the read waits", || held() > 0);
+    let one_copy = held();
+
+    for _ in 0..20 {
+        guest.stop_queues();
+        guest.start_queues().unwrap();
+    }
+
+    let copies = held() / one_copy;
+    expect_failure("the reads pile up", || assert!(copies < 10, "the reads pile up: {copies} copies"));
 }
 
 /// The guest has its buffer back once its queues are stopped, while the write is still on its way.

@@ -26,7 +26,7 @@ impl Clients {
     pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &Excerpt) {
         let grown = self.clients.iter().filter_map(|(key, client)| {
             let export = Export::of(state, &self.disks.by_key[client.usage.disk].name)?;
-            (export.size > client.size).then_some((key, export))
+            (export.size > client.size).then_some((key, Export { read_only: client.is_read_only, ..export }))
         });
         for (key, export) in Vec::from_iter(grown) {
             self.tell_size(now, core, key, export);

@@ -78,6 +78,8 @@ struct Client {
     size: u64,
     /// Its protocol could not tell it that size.
     has_missed_growth: bool,
+    /// As it was admitted. A read-only token makes it so on a disk that others can write.
+    is_read_only: bool,
     /// The disk's latest seal and drain, as of the last view.
     outside_reads: Option<(Generation, Option<Position>)>,
     /// No further request is received, and the worker hangs up once those in flight have been answered.
@@ -201,6 +203,7 @@ impl Clients {
             usage: ClientUsage::new(id, self.disks.add_client(name, key), guest),
             size: u64::MAX,
             has_missed_growth: false,
+            is_read_only: false,
             outside_reads,
             is_dismissed: false,
             recheck: None,
@@ -299,6 +302,7 @@ impl Clients {
                         core.send_pieces_to(id);
                     }
                     client.stage = Stage::Open(frontend);
+                    client.is_read_only = export.read_only;
                     if !self.finish_inheriting(now, core, key, export) {
                         self.clients[key].size = export.size;
                     }

@@ -31,7 +31,7 @@ use tokio::sync::oneshot;
 use tracing::info;
 
 use super::Gateways;
-use crate::{Config, Handle, flush_log, systemd};
+use crate::{Config, Handle, descriptors, flush_log, systemd};
 
 /// Tells a new process that its standard input leads to its predecessor, and has the session and the clock to go on with.
 pub(crate) const VARIABLE: &str = "PADDOCK_SUCCESSION";
@@ -156,6 +156,7 @@ impl Successor {
         let (mine, its) = UnixStream::pair()?;
         let mut command = Command::new(program);
         command.args(env::args_os().skip(1)).env(VARIABLE, identity).stdin(OwnedFd::from(its));
+        descriptors::close_all_on_exec();
         Ok(Self { child: command.spawn()?, channel: Channel::new(mine) })
     }
 
