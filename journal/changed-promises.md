@@ -145,7 +145,7 @@ In 0.5.0, V163 has an exception: a disk that is restored beside its original doe
 | Id | What has changed | Why | Verdict |
 | --- | --- | --- | --- |
 | V17 | A writer that the gateway cannot see has one connection, and not 64, unless it shows a name over TCP. | [Two such clients both wrote](bugs/two-machines-wrote-with-one-token.md). | Weaker, so that V35 and V36 hold. |
-| V35, V36 | Two unseen clients with one token both write only if the second comes from the same place while the first has no connection. Names over TCP are as before. | The same. | Stronger. |
+| V35, V36 | Two unseen clients with one token both write only if the second comes from the same place while the first has no connection, or from anywhere once the first one's socket [was closed in good order](bugs/guards-for-unseen-clients-hit-sound-ones.md). Names over TCP are as before. | The same. | Stronger. |
 | V37 | A take-over during a migration fences both sides. | [It fenced only the source](bugs/take-over-left-a-migration-s-destination.md). | Stronger. |
 ## Marked disks, in 0.5.0
 

@@ -144,6 +144,7 @@ These files still tell of an open case, which a later design has cured.
 - [A take-over during a migration fenced only the source](take-over-left-a-migration-s-destination.md)
 - [A token left the list while its client could still write](token-left-the-list-while-it-could-write.md)
 - [Silence was taken for a client's end](silence-was-taken-for-a-client-s-end.md)
+- [The guards for unseen clients hit sound ones](guards-for-unseen-clients-hit-sound-ones.md)
 - [A mirror misjudged a group of which one site had no disk](mirror-misjudges-a-group-without-disks.md)
 - [After an export of a demoted disk, its site did not follow](export-stops-a-demoted-site.md)
 - [`mirror rejoin` named an older snapshot as the one with the disk's data](rejoin-names-an-older-snapshot.md)

@@ -92,7 +92,8 @@ impl Admissions {
                 Decision::Admit(admission, since) => {
                     answers.opened.push((id, Ok(admission)));
                     let client = self.client(cx, key);
-                    (client.absence, client.has_said_goodbye) = (None, false);
+                    (client.absence, client.has_said_goodbye, client.has_closed_socket) =
+                        (None, false, false);
                     if self.connections[index].is_vouched_for {
                         for older in self.connections.iter_mut().filter(|it| it.is_open() && it.key == key) {
                             older.is_given_up = true;

@@ -4,7 +4,7 @@
 //! so can be made only here. The third kind of evidence, an operator's word, comes as a command.
 
 use paddock_gateway_types::Fate;
-use paddock_membership::{Event, Key, OwnerEvent, Revocation, Step};
+use paddock_membership::{Event, Key, Origin, OwnerEvent, Revocation, Step};
 
 use super::Client;
 
@@ -26,6 +26,12 @@ impl Evidence {
     /// that it has lost before, so this is enough only for a key that is refused anyway.
     pub(super) fn of_last_goodbye(client: &Client) -> Option<Self> {
         client.has_said_goodbye.then_some(Self(()))
+    }
+
+    /// The client has [closed its socket](crate::Admissions::note_closed_socket), and must have none left. A proxy may have
+    /// done that, so this too is enough only for a key that is refused anyway.
+    pub(super) fn of_closed_socket(client: &Client, loss: &Revocation) -> Option<Self> {
+        (client.has_closed_socket || loss.origin == Origin::HasClosed).then_some(Self(()))
     }
 
     /// A copy or a job ends with its connection.

@@ -69,6 +69,8 @@ struct Connection {
     is_inherited: bool,
     /// It has ended, or an operator has vouched for a newer one.
     is_given_up: bool,
+    /// See [`Admissions::note_closed_socket`].
+    has_closed_socket: bool,
     state: ConnectionState,
     arrived: Time,
     /// The snapshot since which it wants to know the changes, if it has asked for a dirty bitmap.
@@ -94,6 +96,8 @@ struct Client {
     has_lost: bool,
     /// It has closed its newest connection in good order.
     has_said_goodbye: bool,
+    /// It has a token, and has [closed the socket](Admissions::note_closed_socket) of its newest connection.
+    has_closed_socket: bool,
     /// The dirty bitmaps of the connections that it has lost, each of which may yet come back for its own.
     lost_bases: BTreeSet<BitmapBase>,
     has_written: bool,
@@ -176,6 +180,7 @@ impl Admissions {
                 is_vouched_for: false,
                 is_inherited: false,
                 is_given_up: false,
+                has_closed_socket: false,
                 state: ConnectionState::Opening(Opening::new(cx.now)),
                 arrived: cx.now,
                 base,
@@ -199,7 +204,11 @@ impl Admissions {
     }
 
     fn note_ending(&mut self, id: ClientId, ending: Ending) {
-        let Some(&Connection { key, serial, state, admitted_base, .. }) = self.connection(id) else { return };
+        let Some(&Connection { key, serial, state, admitted_base, has_closed_socket, .. }) =
+            self.connection(id)
+        else {
+            return;
+        };
         let client = self.clients.get_mut(&key).expect("a connection has a client");
         let is_closed = ending == Ending::Closed || matches!(state, ConnectionState::Closing);
         if is_closed {
@@ -213,6 +222,7 @@ impl Admissions {
                 client.newest_lost = client.newest_lost.max(serial);
             }
             client.has_said_goodbye = ending == Ending::Closed && serial > client.newest_lost;
+            client.has_closed_socket = has_closed_socket && serial >= client.newest_lost;
         }
         match (state, ending) {
             (ConnectionState::Open(_), Ending::Closed) if client.newest_lost < serial => {

@@ -3,7 +3,7 @@
 use paddock_gateway_types::{Context, Fate};
 use paddock_membership::{
     Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, ONE_WRITER, ORIGINS, Origin, OwnerEvent,
-    Role, Step,
+    Revocation, Role, Step,
 };
 use paddock_types::Time;
 
@@ -37,8 +37,7 @@ impl Admissions {
                 may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
             };
             let due = departures.iter().filter(is_due);
-            let due =
-                due.map(|&(record, step)| KeyStep::new(record.key, step, self.bases(cx, status, record.key)));
+            let due = due.map(|&(record, step)| self.departing_step(cx, status, record.key, step));
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;
@@ -105,6 +104,13 @@ impl Admissions {
         KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest, origin }
     }
 
+    fn departing_step(&self, cx: &Context, status: ExportStatus, key: Key, step: Step) -> KeyStep {
+        let has_origin = step == Step::Await && status.snapshot.is_none() && cx.view.has(ORIGINS);
+        let has_closed = has_origin && self.clients.get(&key).is_some_and(|it| it.has_closed_socket);
+        let origin = if has_closed { Origin::HasClosed } else { Origin::Unknown };
+        KeyStep { origin, ..KeyStep::new(key, step, self.bases(cx, status, key)) }
+    }
+
     /// The step of a key that has no connection any more, unless the state has that already.
     pub(super) fn departure(&self, cx: &Context, record: &Attachment) -> Option<Step> {
         let &Attachment { key, state, .. } = record;
@@ -149,16 +155,17 @@ impl Admissions {
     fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
         let writer = self.status(cx).and_then(|it| it.disk.ownership.writer()).map(|it| it.key);
         let may_move_back = move |key| cx.view.has(ONE_WRITER) && writer.is_some_and(|it| it.is_alike(key));
-        let evidence = move |key: Key| {
+        let evidence = move |loss @ &Revocation { key, .. }: &Revocation| {
             let client = self.clients.get(&key)?;
             let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
             // A token that has ended stays out without its revocation, which only says that its guest may run.
             let is_refused_anyway = key.is_token() && key.process().is_none() && !may_move_back(key);
-            let goodbye = Evidence::of_last_goodbye(client).filter(|_| is_refused_anyway);
+            let goodbye = Evidence::of_last_goodbye(client).or(Evidence::of_closed_socket(client, loss));
+            let goodbye = goodbye.filter(|_| is_refused_anyway);
             Evidence::of_process(client)
                 .or(Evidence::of_every_goodbye(client).or(goodbye).filter(|_| !is_fenced))
         };
         let awaited = self.revocations(cx).filter(|it| it.awaits_end());
-        awaited.filter_map(move |it| Some(evidence(it.key)?.event(&self.name, it)))
+        awaited.filter_map(move |it| Some(evidence(it)?.event(&self.name, it)))
     }
 }

@@ -21,6 +21,16 @@ impl Admissions {
         self.connections.iter().any(Connection::is_opening)
     }
 
+    /// Says that the connection's peer has closed its socket between requests, without a goodbye.
+    ///
+    /// A token then stays attached, in case a proxy has done that. But fio ends in no other way, so the token works from
+    /// anywhere, and holds up no migration once it is removed.
+    pub fn note_closed_socket(&mut self, id: ClientId) {
+        for connection in self.connections.iter_mut().filter(|it| it.id == id) {
+            connection.has_closed_socket = connection.key.is_token() && connection.key.is_unseen();
+        }
+    }
+
     /// Why a new connection may be another client than the unseen writer that has its key.
     pub(super) fn unseen_rival(&self, status: ExportStatus, new: &Connection) -> Option<OpenError> {
         let record = status.unseen_writer(new.key).filter(|_| !new.is_vouched_for && !new.is_inherited)?;
@@ -30,7 +40,8 @@ impl Admissions {
         let is_rival =
             |it: &Connection| it.is_open() && !it.is_given_up && it.key == record.key && !may_share(it);
         // The end of a client that has said goodbye is not reported while another connection waits.
-        let is_done = self.clients.get(&record.key).is_some_and(|it| it.has_said_goodbye);
+        let is_done =
+            self.clients.get(&record.key).is_some_and(|it| it.has_said_goodbye || it.has_closed_socket);
         let name = self.name.clone();
         if self.connections.iter().any(is_rival) {
             Some(OpenError::AlreadyConnected { name })

@@ -182,6 +182,12 @@ impl Transmission {
         }
     }
 
+    /// The same, if `rest` may have other requests first. A write's data that ends with those very bytes passes too.
+    pub fn will_end_with(&self, rest: &[u8]) -> bool {
+        matches!(self.stage, Stage::Ended)
+            || rest.last_chunk::<HEADER_BYTES>().is_some_and(|it| matches!(Header::decode(it), Ok(None)))
+    }
+
     /// The data of the admitted write that is arriving, so that it can be received in place.
     pub fn payload(&mut self) -> Option<&mut Payload> {
         if let Stage::Payload { payload, .. } = &mut self.stage { Some(payload) } else { None }

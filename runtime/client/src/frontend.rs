@@ -117,6 +117,21 @@ pub trait Frontend: Send {
     /// Has the client's host say soon whether it still has the connection, since its close may have been lost.
     fn test_connection(&self) {}
 
+    /// Whether the client's host has stopped answering, so that [a test](Self::test_connection) would take long.
+    fn is_unreachable(&self) -> bool {
+        false
+    }
+
+    /// Whether the last request, which may be unread, is a goodbye. Ask only once the client has shut its half of the socket.
+    fn ends_with_goodbye(&mut self) -> bool {
+        false
+    }
+
+    /// Whether the client has closed its socket between requests, and some programs of its protocol end in just that way.
+    fn has_closed_socket(&self) -> bool {
+        false
+    }
+
     /// Whether the protocol says that the requests of a connection end with it, so that nobody counts on them.
     fn gives_up_at_end(&self) -> bool {
         false
@@ -167,6 +182,8 @@ pub enum Disconnect {
     Protocol(Box<dyn Error + Send + Sync>),
     #[error("it stalled while holding memory that others need")]
     Stalled,
+    #[error("its host has stopped answering on this connection, and has opened another")]
+    Unreachable,
     #[error("its socket has outlived its process; give such a client a token")]
     Orphaned,
     #[error("its data has changed in the gateway's memory; test this host's memory")]

@@ -679,7 +679,7 @@ fn a_guest_whose_migration_began_while_its_gateway_was_away_is_served_during_the
 
     return_to_the_guest(&rig, &mut source);
 
-    let reads_on = source.reader.reads() > before;
+    let reads_on = source.is_served_soon(before);
     expect_failure("still waits", || assert!(reads_on, "the guest still waits"));
 }
 

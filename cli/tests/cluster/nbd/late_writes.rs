@@ -113,6 +113,47 @@ fn a_client_is_not_hung_up_on_for_a_write_that_a_predecessor_of_the_same_name_de
     expect_failure("the gateway hung up", || assert!(is_answered, "the gateway hung up"));
 }
 
+#[test]
+fn a_write_that_arrives_with_its_connection_s_end_after_a_snapshot_lands_only_before_a_goodbye() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    for says_goodbye in [false, true] {
+        let mut client = open(&address);
+        rig.run(&format!("disk snapshot vm {says_goodbye}"));
+        write(&mut client, 0xaa);
+
+        rig.pause(&["g1"]).unwrap();
+        send_write(&mut client, 0xbb);
+        if says_goodbye {
+            client.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
+        }
+        client.shutdown(Shutdown::Write).unwrap();
+        until("the close has arrived", || has_acknowledged_close(&client));
+        rig.resume(&["g1"]).unwrap();
+
+        assert_eq!(client.read_exact(&mut [0; 16]).is_ok(), says_goodbye);
+        assert_eq!(first_byte(&mut open(&address)), if says_goodbye { 0xbb } else { 0xaa });
+    }
+}
+
+/// The older connection may be one of fio's jobs, or one that a proxy keeps open.
+#[test]
+fn a_reader_keeps_a_name_s_older_connection_only_from_what_it_has_read() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    let (mut older, _newer, mut reader) = (open(&address), open(&address), rig.reader("vm"));
+
+    reader.read(BLOCK_BYTES.into(), 1).unwrap();
+    write(&mut older, 0xaa);
+
+    assert_eq!(reader.read(0, 1).unwrap(), [0xaa]);
+    send_write(&mut older, 0xbb);
+    raw::await_hang_up(&mut older);
+    assert_eq!(reader.read(0, 1).unwrap(), [0xaa]);
+}
+
 /// The write and the close wait in the socket, so the gateway knows of neither when the snapshot is taken.
 #[test]
 fn a_local_client_s_write_does_not_land_after_a_snapshot_that_was_taken_while_its_gateway_hung() {

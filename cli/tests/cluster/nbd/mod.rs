@@ -17,6 +17,7 @@ mod succession;
 pub(crate) mod threads;
 mod tools;
 mod transports;
+mod unseen_writers;
 
 use std::fs;
 use std::process::Command;

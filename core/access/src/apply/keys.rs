@@ -3,7 +3,9 @@
 //! Every change of a disk's attachments goes through [`Change::change_ownership`], and every change of a key's state
 //! through [`KeyState::after`].
 
-use paddock_catalogue::{Attachment, Hold, Key, KeyState, LatestClient, OwnerChange, Ownership, Role, Step};
+use paddock_catalogue::{
+    Attachment, Hold, Key, KeyState, LatestClient, Origin, OwnerChange, Ownership, Role, Step,
+};
 use paddock_state_base::{Outcome, Refusal, SnapshotId, require};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId};
@@ -60,6 +62,13 @@ impl Change<'_> {
                 self.change_records(export, by.gateway, |records| {
                     for record in records.iter_mut().filter(|it| is_meant(it)) {
                         record.bases.clone_from(&step.bases);
+                    }
+                });
+            }
+            if step.origin == Origin::HasClosed {
+                self.change_records(export, by.gateway, |records| {
+                    for record in records.iter_mut().filter(|it| is_meant(it)) {
+                        record.origin = step.origin;
                     }
                 });
             }

@@ -49,12 +49,18 @@ pub enum Origin {
     Address(IpAddr),
     /// The kernel of the gateway's machine, in the boot that has this [number](crate::Process::machine_boot).
     Kernel(u16),
+    /// An NBD client with a token has since closed its socket between requests. That is all that fio says when it ends.
+    HasClosed,
 }
 
 impl Origin {
     /// Whether a connection from `new` may be the same client's. A device is mapped again after a reboot.
     pub fn may_return_from(self, new: Self) -> bool {
-        self == new || matches!((self, new), (Self::Unknown, _) | (Self::Kernel(_), Self::Kernel(_)))
+        self == new
+            || matches!(
+                (self, new),
+                (Self::Unknown | Self::HasClosed, _) | (Self::Kernel(_), Self::Kernel(_))
+            )
     }
 
     /// The boot of the gateway's machine that a client from here with this key cannot outlive, if that is known.

@@ -14,6 +14,10 @@ pub(super) struct ByteRanges {
 }
 
 impl ByteRanges {
+    pub(super) fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
     pub(super) fn overlaps(&self, bytes: &Range<u64>) -> bool {
         let last_before = self.ends.range(..bytes.end).next_back();
         !bytes.is_empty() && last_before.is_some_and(|(_, &end)| end > bytes.start)

@@ -7,6 +7,7 @@ use paddock_gateway_types::{ClientId, Context, Ending, Export, Fate, Io, OpenErr
 use paddock_membership::{Key, Role, Subject};
 use paddock_types::{Generation, Time};
 
+use super::byte_ranges::ByteRanges;
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Passing, Standing, limits_of};
 
@@ -25,12 +26,16 @@ pub(super) struct Client {
     pub(super) takes_pieces: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
+    /// It has left with a goodbye behind its last requests, and so has given none of them up.
+    pub(super) awaits_answers: bool,
     /// The disk's generation when the connection was admitted.
     pub(super) admitted_in: Generation,
     /// The connection may have been given up before a snapshot or a destination's read, and so may write no more.
     pub(super) is_overtaken: bool,
     /// The disk has had an [outside read](super::reconnection) since the connection was admitted.
     pub(super) was_read_outside: bool,
+    /// What read-only tokens have read since then.
+    pub(super) read_beside: ByteRanges,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
     /// What it was to the host's previous process, if it comes from that.
@@ -76,9 +81,11 @@ impl Gateway {
                 has_written: false,
                 takes_pieces: false,
                 has_left: false,
+                awaits_answers: false,
                 admitted_in: Generation::default(),
                 is_overtaken: false,
                 was_read_outside: false,
+                read_beside: ByteRanges::default(),
                 guard: None,
                 inherited: None,
             },
@@ -101,7 +108,7 @@ impl Gateway {
     /// migration, its writes may then be given up.
     pub fn note_hang_up(&mut self, id: ClientId) {
         if let Some(client) = self.clients.get_mut(&id) {
-            client.has_left = true;
+            (client.has_left, client.awaits_answers) = (true, false);
             if self.admissions.get_mut(&client.export).is_some_and(|it| it.note_hang_up(id)) {
                 self.admission_timers.insert((self.cx.now, client.export.clone()));
             }
@@ -111,6 +118,26 @@ impl Gateway {
             self.watch_for_stalls();
         }
         self.drop_held(id);
+    }
+
+    /// Says that a client has sent its goodbye and shut its half of the socket. The requests before that are still served.
+    pub fn note_last_request(&mut self, id: ClientId) {
+        self.note_hang_up(id);
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.awaits_answers = true;
+        }
+    }
+
+    /// See [`Admissions::note_closed_socket`].
+    pub fn note_closed_socket(&mut self, id: ClientId) {
+        if let Some(admissions) = self.clients.get(&id).and_then(|it| self.admissions.get_mut(&it.export)) {
+            admissions.note_closed_socket(id);
+        }
+    }
+
+    /// Whether the connection keeps every other with its token out.
+    pub fn is_sole_connection(&self, id: ClientId) -> bool {
+        self.clients.get(&id).is_some_and(|it| it.may_write && it.key.is_token() && it.key.is_unseen())
     }
 
     /// Says that a client has closed its connection, ahead of the [`close`](Self::close) that follows its last

@@ -18,8 +18,12 @@
 //! connection's client. Holding their bytes against it would hang up on sound writers. So they have a rule of their
 //! own: **after an outside read, an earlier connection writes nothing once it may have been given up.** Each write asks
 //! that anew, since the gateway may learn only later that the client has closed or reconnected.
+//!
+//! Anybody may be given a reader's token, and a newer connection may be just another of fio's jobs. So a reader costs a
+//! connection that has not ended only the bytes that it has read.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use paddock_gateway_types::{ClientId, Io, IoError};
 use paddock_membership::{Disk, Key, Program};
@@ -99,19 +103,20 @@ impl Gateway {
     /// Whether the request may start. If so, it is held against the disk's other connections.
     pub(super) fn passes_guard(&mut self, client: ClientId, io: &Io) -> bool {
         let is_leftover = io.writes() && self.has_made_way(client);
+        let bytes = io.offset()..io.offset().saturating_add(io.length().into());
         if !io.writes() {
-            self.note_read(client);
+            self.note_read(client, &bytes);
         }
         let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
             return true;
         };
         record.is_overtaken |= record.was_read_outside && record.may_be_given_up(Seal::Ordinary);
+        record.is_overtaken |= io.writes() && record.may_surprise_reader(&bytes);
         // Jobs have no guard. One that has gone with writes unread was killed, and another may have taken its bytes on.
         record.is_overtaken |=
             record.has_left && matches!(record.key, Key::Process(_, Program::Jobs) | Key::Shared);
         let is_overtaken = io.writes() && record.is_overtaken;
         let Some(guard) = &mut record.guard else { return !is_overtaken };
-        let bytes = io.offset()..io.offset().saturating_add(io.length().into());
         guard.is_superseded |=
             is_overtaken || is_leftover || (io.writes() && guard.forbidden.overlaps(&bytes));
         if guard.is_superseded {
@@ -130,7 +135,7 @@ impl Gateway {
     }
 
     /// A read is an outside read for each writer that the reader's guard does not cover.
-    fn note_read(&mut self, id: ClientId) {
+    fn note_read(&mut self, id: ClientId, bytes: &Range<u64>) {
         let is_outside = |it: &&Client| !it.may_write || it.held.is_some();
         let Some(reader) = self.clients.get(&id).filter(is_outside) else { return };
         let Some((_, None)) = reader.target else { return };
@@ -139,7 +144,11 @@ impl Gateway {
         for other in connections {
             if let Some(other) = self.clients.get_mut(&other).filter(|it| !(is_standby && it.held.is_some()))
             {
-                other.note_outside_read();
+                if is_standby {
+                    other.note_outside_read();
+                } else if other.may_write {
+                    other.read_beside.insert(bytes.clone());
+                }
             }
         }
     }
@@ -218,6 +227,20 @@ impl Client {
         self.was_read_outside |= self.may_write;
     }
 
+    /// Whether a write of these bytes may have been given up before a reader's read. The close of a process that the
+    /// gateway sees would have arrived.
+    fn may_surprise_reader(&self, bytes: &Range<u64>) -> bool {
+        if self.has_gone() {
+            !self.read_beside.is_empty()
+        } else {
+            self.key.is_unseen() && self.may_be_given_up(Seal::Ordinary) && self.read_beside.overlaps(bytes)
+        }
+    }
+
+    fn has_gone(&self) -> bool {
+        self.has_left && !self.awaits_answers
+    }
+
     /// A remote client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
     /// if this gateway was gone for long enough to miss a snapshot. Either alone is too little against any other
     /// client, whose close would have arrived.
@@ -226,6 +249,6 @@ impl Client {
         let is_missed = seal == Seal::Missed;
         let is_suspect =
             if self.key.may_be_remote() { has_had_newer || is_missed } else { has_had_newer && is_missed };
-        self.has_left || is_suspect
+        self.has_gone() || is_suspect
     }
 }

@@ -33,6 +33,8 @@ pub struct Standing {
     was_read_outside: bool,
     has_had_newer: bool,
     forbidden: Vec<Range<u64>>,
+    #[serde(default)]
+    read_beside: Vec<Range<u64>>,
 }
 
 /// What the workers of a process leave to those of its successor. A later release reads this too.
@@ -95,6 +97,7 @@ impl Gateway {
             was_read_outside: client.was_read_outside,
             has_had_newer: client.guard.as_ref().is_some_and(|it| it.has_had_newer),
             forbidden: client.guard.iter().flat_map(|it| it.forbidden.iter()).collect(),
+            read_beside: client.read_beside.iter().collect(),
         })
     }
 
@@ -214,7 +217,7 @@ impl Gateway {
         self.review_admissions(export);
     }
 
-    /// Whether a snapshot or another client may have read the disk since the connection was admitted.
+    /// Whether a snapshot or a migration's other side may have read the disk since the connection was admitted.
     pub fn was_read_outside(&self, id: ClientId) -> bool {
         self.clients.get(&id).is_some_and(|it| it.was_read_outside)
     }
@@ -239,6 +242,9 @@ impl Gateway {
             for bytes in standing.forbidden {
                 guard.forbidden.insert(bytes);
             }
+        }
+        for bytes in standing.read_beside {
+            client.read_beside.insert(bytes);
         }
         client.has_written = standing.has_written;
         // If the gateway was reported gone in between, a snapshot or a migration's destination could read without asking.

@@ -1,6 +1,7 @@
 //! What becomes of a client that has stalled, has been dismissed, or has gone.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use paddock_gateway::{Fate, Gateway};
@@ -63,12 +64,52 @@ impl Clients {
             .collect()
     }
 
+    /// A process that shuts only its own half of the socket still waits for its answers. Anything else may be a proxy that
+    /// passes a close on in that way, unless a goodbye comes last.
+    pub(super) fn note_end_of_input(&mut self, core: &mut Gateway, key: usize, is_closed: bool) {
+        let Client { stage: Stage::Open(frontend), shown, usage, .. } = &mut self.clients[key] else {
+            return;
+        };
+        if !is_closed && shown.is_unseen() && frontend.ends_with_goodbye() {
+            core.note_last_request(usage.id);
+        } else if is_closed || shown.process().is_none() {
+            core.note_hang_up(usage.id);
+        }
+    }
+
+    /// A new connection may be that of a client whose earlier one has died unseen, and would keep it out.
+    ///
+    /// If the new one gets through from an address that leaves the earlier one unanswered, that is dead. TCP would find
+    /// out only at its next attempt, which after an outage is up to two minutes away.
+    pub(super) fn test_earlier_connections(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        name: &str,
+        shown: Key,
+        address: Option<IpAddr>,
+    ) {
+        for key in self.disks.clients_of(name).to_vec() {
+            let client = &self.clients[key];
+            let Stage::Open(frontend) = &client.stage else { continue };
+            let is_in_the_way = client.arrival.address == address && core.is_sole_connection(client.usage.id);
+            if client.shown == shown && is_in_the_way && frontend.is_unreachable() {
+                self.disconnect(now, core, key, &Disconnect::Unreachable);
+            } else if client.shown.is_alike(shown) {
+                frontend.test_connection();
+            }
+        }
+    }
+
     /// Hangs up on a client at once. The I/O that it has submitted runs to its end, unless it gives that up.
     pub(super) fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
         let has_ended = client.has_ended();
         let gives_up = matches!(&client.stage, Stage::Open(frontend) if frontend.gives_up_at_end());
+        if matches!(&client.stage, Stage::Open(frontend) if frontend.has_closed_socket()) {
+            core.note_closed_socket(client.usage.id);
+        }
         let ending = match &mut client.stage {
             Stage::Open(frontend) => match frontend.ending() {
                 Ending::Lost if has_ended => Ending::Closed,

@@ -149,6 +149,7 @@ impl Clients {
         mut pending: Box<dyn PendingClient>,
     ) {
         self.disconnect_dead_clients(now, core, &name);
+        self.test_earlier_connections(now, core, &name, shown, pending.address());
         core.note_fates(now, &name, keys::fate_of);
         let key = self.clients.vacant_key();
         let others = self.disks.clients_of(&name);
@@ -158,11 +159,6 @@ impl Clients {
         if others.len() - closed.take(MAX_CLOSED_CLIENTS_PER_DISK).count() >= MAX_CLIENTS_PER_DISK {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
             return;
-        }
-        for other in others.iter().map(|&it| &self.clients[it]).filter(|it| it.shown.is_alike(shown)) {
-            if let Stage::Open(frontend) = &other.stage {
-                frontend.test_connection();
-            }
         }
         let Ok(guest) = pending.peer().map(Guest::of) else { return };
         if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
@@ -333,11 +329,8 @@ impl Clients {
         match self.clients.get_mut(key).map(|client| &mut client.stage) {
             Some(Stage::Open(frontend)) => {
                 frontend.on_event(event);
-                // A process that shuts only its own half of the socket still waits for its answers. Anything else may be
-                // a proxy that passes a close on in that way.
-                let client = &self.clients[key];
-                if event.is_read_closed() && (event.is_write_closed() || client.shown.process().is_none()) {
-                    core.note_hang_up(client.usage.id);
+                if event.is_read_closed() {
+                    self.note_end_of_input(core, key, event.is_write_closed());
                 }
                 self.schedule_receive(key);
             }

@@ -69,6 +69,15 @@ impl Protocol for Requests {
         self.is_relayed
     }
 
+    fn ends_with_goodbye(&self, rest: &[u8]) -> bool {
+        self.transmission.will_end_with(rest)
+    }
+
+    /// fio does, and so does any script that leaves libnbd's `shutdown` out.
+    fn may_end_without_goodbye(&self) -> bool {
+        true
+    }
+
     fn is_idle(&self) -> bool {
         self.transmission.is_idle()
     }

@@ -35,6 +35,16 @@ pub trait Protocol: Send {
         false
     }
 
+    /// Whether the input ends with a goodbye, if `rest` is all that has not been decoded.
+    fn ends_with_goodbye(&self, _rest: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether some programs end by merely closing their socket.
+    fn may_end_without_goodbye(&self) -> bool {
+        false
+    }
+
     /// Whether a client that sends no more is owed no reply.
     fn is_idle(&self) -> bool;
 

@@ -2,6 +2,7 @@
 //!
 //! No call blocks. Events are edge-triggered, so the socket remembers whether it is readable and writable.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
 use paddock_client::is_ready;
 use rustix::event::PollFlags;
-use rustix::net::sockopt;
+use rustix::net::{RecvFlags, sockopt};
 use rustls::{ServerConfig, ServerConnection};
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
@@ -22,6 +23,8 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Keepalive does not run while a reply is unacknowledged, and Linux would retry that for a quarter of an hour.
 const ACK_TIMEOUT_MILLIS: u32 = 120_000;
+/// Until TCP has tried this often in vain, its next attempt is due within about the time for which an open waits.
+const UNANSWERED_ATTEMPTS: u8 = 2;
 
 trait Stream: Read + Write + Source + AsFd + Send {
     fn is_tcp(&self) -> bool;
@@ -42,6 +45,8 @@ impl Stream for TcpStream {
 pub struct Socket {
     stream: Box<dyn Stream>,
     tls: Option<Box<ServerConnection>>,
+    /// What TLS has decrypted for [`peek_to_end`](Self::peek_to_end). It was all in the kernel's buffer before.
+    peeked: VecDeque<u8>,
     token: Token,
     /// Stays set until a read has emptied the socket, since no further event comes before that.
     readable: bool,
@@ -73,6 +78,7 @@ impl Socket {
         Self {
             stream,
             tls: None,
+            peeked: VecDeque::new(),
             token,
             readable: true,
             closing: false,
@@ -91,6 +97,32 @@ impl Socket {
         if self.is_tcp() {
             _ = sockopt::set_tcp_keepidle(self.stream.as_fd(), Duration::from_secs(1));
         }
+    }
+
+    /// Whether the peer's TCP leaves data unacknowledged, or probes unanswered. A paused program's host still answers.
+    pub(crate) fn is_unreachable(&self) -> bool {
+        self.tcp_info().is_ok_and(|it| it.tcpi_retransmits.max(it.tcpi_probes) >= UNANSWERED_ATTEMPTS)
+    }
+
+    /// Whether the peer has closed the connection in good order. One that was reset or has timed out does not count.
+    pub(crate) fn is_closed_by_peer(&self) -> bool {
+        self.has_hung_up() && !(self.is_tcp() && is_ready(&self.stream, PollFlags::HUP))
+    }
+
+    /// All that is left to read, once the peer has shut its half. An error shows again when that is read.
+    pub(crate) fn peek_to_end(&mut self) -> Vec<u8> {
+        if let Some(tls) = &mut self.tls {
+            let mut buffer = [0; 4096];
+            while let Ok(bytes @ 1..) = read_tls(tls, &mut *self.stream, &mut buffer) {
+                self.peeked.extend(&buffer[..bytes]);
+            }
+            return self.peeked.make_contiguous().to_vec();
+        }
+        let unread = rustix::io::ioctl_fionread(&self.stream).unwrap_or(0);
+        let mut rest = vec![0; unread.try_into().expect("a socket's buffer is in memory")];
+        let bytes = rustix::net::recv(&self.stream, &mut rest[..], RecvFlags::PEEK).map_or(0, |it| it.0);
+        rest.truncate(bytes);
+        rest
     }
 
     /// `None` for a unix socket, and for a connection that has broken.
@@ -194,6 +226,7 @@ impl Socket {
             return Ok(0);
         }
         let result = match &mut self.tls {
+            Some(_) if !self.peeked.is_empty() => self.peeked.read(buffer),
             Some(tls) => read_tls(tls, &mut *self.stream, buffer),
             None => {
                 let result = self.stream.read(buffer);

@@ -49,13 +49,20 @@ fn take_a_look(cluster: &mut Cluster, look: Look, writer: Guest, block: Block) {
 fn go_through(look: Look, steps: &[Step]) -> (Cluster, Guest, Option<Guest>, Block) {
     let mut cluster = Sim::new().start();
     let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
-    let key = Key::issued(cluster.issue(gateway, block, Role::Writer)).used_by(vm(1).process());
+    // A reader holds nothing against the open connection of a process that the gateway sees.
+    let process = vm(1).process().filter(|_| !matches!(look, Look::Reader));
+    let key = Key::issued(cluster.issue(gateway, block, Role::Writer)).used_by(process);
     let (mut old, mut new) = (cluster.open_showing(key, gateway, "web-1").unwrap(), None);
     cluster.write(old, block, "monday");
     for step in steps {
         match (step, &mut new) {
             (Step::Look, _) => take_a_look(&mut cluster, look, old, block),
-            (Step::Reconnect, _) => new = Some(cluster.reconnect(old, "web-1").unwrap()),
+            (Step::Reconnect, _) => {
+                if key.is_unseen() {
+                    order(&mut cluster, Command::Admit { disk: block.disk, snapshot: None });
+                }
+                new = Some(cluster.reconnect(old, "web-1").unwrap());
+            }
             (Step::Succeed, Some(new)) => [old, *new] = succeed(&mut cluster, block, [old, *new]),
             (Step::Succeed, None) => [old] = succeed(&mut cluster, block, [old]),
         }
@@ -122,4 +129,18 @@ fn a_writer_with_one_connection_is_not_hung_up_on_for_anybody_s_read() {
 
         cluster.write(guest, block, "tuesday");
     }
+}
+
+#[test]
+fn a_reader_costs_a_process_with_two_connections_neither() {
+    let mut cluster = Sim::new().start();
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let key = Key::issued(cluster.issue(gateway, block, Role::Writer)).used_by(vm(1).process());
+    let older = cluster.open_showing(key, gateway, "web-1").unwrap();
+    cluster.reconnect(older, "web-1").unwrap();
+    cluster.write(older, block, "monday");
+
+    take_a_look(&mut cluster, Look::Reader, older, block);
+
+    cluster.write(older, block, "tuesday");
 }

@@ -251,6 +251,18 @@ impl<P: Protocol> Frontend for Connection<P> {
         self.socket.hasten_keepalive();
     }
 
+    fn is_unreachable(&self) -> bool {
+        self.socket.is_unreachable()
+    }
+
+    fn ends_with_goodbye(&mut self) -> bool {
+        self.protocol.ends_with_goodbye(&[&self.backlog[..], &self.socket.peek_to_end()].concat())
+    }
+
+    fn has_closed_socket(&self) -> bool {
+        self.protocol.may_end_without_goodbye() && self.protocol.is_idle() && self.socket.is_closed_by_peer()
+    }
+
     fn gives_up_at_end(&self) -> bool {
         self.protocol.gives_up_at_end()
     }

@@ -501,7 +501,7 @@ impl Vms {
         };
         let Client { disk, host, role, .. } = self.clients[&id];
         if result.is_ok() && !writes {
-            self.given_up.note_read(id, disk, host, sent_as);
+            self.given_up.note_read(id, disk, host, sent_as, (role == Role::Inspector).then_some(block));
         }
         let value = result.as_ref().map(|outcome| value_of(block, outcome));
         trace!(world, Guests, "vm {id} ends {tag}: {value:?}");

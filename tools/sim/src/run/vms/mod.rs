@@ -149,7 +149,7 @@ impl Vms {
             }
             Some(Action::LateWrites(host, connection, writes)) if world.has_connection(connection) => {
                 world.totals.add_work(Work::LateWrites, writes.len());
-                self.judge_late_writes(world, connection, writes.iter().map(|&(tag, _)| tag));
+                self.judge_late_writes(world, connection, &writes);
                 for (tag, io) in writes {
                     world.enqueue(host, Input::Gateway(ToGateway::Submit(connection, tag, io)));
                 }
