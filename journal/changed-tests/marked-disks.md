@@ -9,3 +9,5 @@ A disk that may have lost data now [refuses new clients](../binding-marks.md).
 `an_import_of_ceph_s_snapshots_that_is_killed_leaves_nothing_under_the_disk_s_name` demanded that a disk with a temporary name stays. It is now `an_import_of_ceph_s_snapshots_is_unfinished_between_them_and_leaves_nothing_if_it_is_killed`, which demands that no disk stays.
 
 Tests that import a file without a partition table now give `--raw`, and the shared image of `images.rs` has got a partition table. Tests that apply Ceph's diffs from `monday` give `--force`. `a_diff_of_ceph_that_may_be_another_image_s_is_refused` no longer needs a second disk to get its refusal.
+
+`the_api_s_description_has_the_body_of_every_request_that_takes_one` lists the requests that take no body. It now has the one by which a copy marks its disk.

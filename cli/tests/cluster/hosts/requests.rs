@@ -167,6 +167,7 @@ fn the_api_s_description_has_the_body_of_every_request_that_takes_one() {
     without_body.sort();
     let take_none = [
         "post /v1/disks/{name}/admit",
+        "post /v1/disks/{name}/copies/{copy}/loss-mark",
         "post /v1/disks/{name}/detach",
         "post /v1/disks/{name}/imports/{copy}/finish",
         "post /v1/disks/{name}/loss-acknowledgement",
