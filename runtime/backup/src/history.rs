@@ -207,9 +207,9 @@ impl History {
     }
 }
 
-/// The time of the newest moment of which each of a group's disks has a sound point. A disk counts from its first point in a
+/// The times of the moments of which each of a group's disks has a sound point. A disk counts from its first point in a
 /// group, or one that joins while another's uploads fail would leave the others with no such moment.
-pub(crate) fn newest_common_time(group: &[History]) -> Option<u64> {
+pub(crate) fn common_times(group: &[History]) -> BTreeSet<u64> {
     let times_of = |history: &History| {
         let points = Vec::from_iter(history.points().filter(|it| it.group_digest.is_some()));
         let first = points.iter().map(|it| it.time).min()?;
@@ -217,7 +217,7 @@ pub(crate) fn newest_common_time(group: &[History]) -> Option<u64> {
     };
     let disks = Vec::from_iter(group.iter().filter_map(times_of));
     let times = disks.iter().flat_map(|(_, times)| times).copied();
-    times.filter(|time| disks.iter().all(|(first, own)| time < first || own.contains(time))).max()
+    times.filter(|time| disks.iter().all(|(first, own)| time < first || own.contains(time))).collect()
 }
 
 #[cfg(test)]
@@ -264,8 +264,8 @@ mod tests {
             history
         };
         let (stored, failing, joined) = (disk(&[1, 2, 3, 5]), disk(&[1, 2]), disk(&[4, 5]));
-        assert_eq!(newest_common_time(&[stored.clone(), failing, joined.clone()]), Some(2));
-        assert_eq!(newest_common_time(&[stored, joined, disk(&[])]), Some(5));
+        assert_eq!(common_times(&[stored.clone(), failing, joined.clone()]).pop_last(), Some(2));
+        assert_eq!(common_times(&[stored, joined, disk(&[])]).pop_last(), Some(5));
     }
 
     #[test]

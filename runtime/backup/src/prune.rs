@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_admin_types::{Disk, Kind, Problem, Snapshot};
 use serde::Serialize;
 
-use crate::history::{History, newest_common_time};
+use crate::history::{History, common_times};
 use crate::layout::{DATA, Mark, PointId, Source};
 use crate::store::is_unknown;
 use crate::{Backups, Cluster, DAMAGED, Result, Selection, digest};
@@ -76,14 +76,37 @@ impl Backups<'_> {
         Ok(())
     }
 
-    /// That is so while another disk's uploads fail.
+    /// That is so while another disk's uploads fail, or its later points may have lost data.
     fn has_last_whole_moment(&self, history: &History, chain: PointId, group: &[Source]) -> Result<bool> {
         if group.len() < 2 {
             return Ok(false);
         }
         let histories = group.iter().map(|it| self.history(it)).collect::<Result<Vec<_>>>()?;
-        let time = newest_common_time(&histories);
-        Ok(history.points_of(chain).any(|point| Some(point.time) == time))
+        let times = common_times(&histories);
+        let has = |time: &u64| history.points_of(chain).any(|point| point.time == *time);
+        if times.last().is_some_and(has) {
+            return Ok(true);
+        }
+        for time in times.iter().rev() {
+            if !self.may_have_lost_data(&histories, *time)? {
+                return Ok(has(time));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether any point of the group's moment is marked.
+    fn may_have_lost_data(&self, group: &[History], time: u64) -> Result<bool> {
+        for history in group {
+            for point in history.points().filter(|it| it.time == time) {
+                match self.manifest(&history.source, point) {
+                    Ok(manifest) if manifest.may_have_lost_data => return Ok(true),
+                    Err(problem) if is_unknown(&problem) => return Err(problem),
+                    _ => {}
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The manifests go first, so that no point is ever listed without its data, and nothing has to hide one.

@@ -77,11 +77,8 @@ fn exports_and_backups_of_a_marked_disk_carry_the_mark_and_push_no_sound_point_o
     assert_eq!(marks_of_points(&rig), [false]);
 }
 
-#[test]
-fn a_diff_passes_its_mark_on_to_the_disk_that_it_is_applied_to() {
-    let rig = small_cluster(1);
-    rig.run("disk create vm 1M");
-    rig.run("disk snapshot vm monday");
+/// From the empty disk's snapshot `monday`.
+fn marked_diff() -> Vec<u8> {
     let diff = paddock_diff::Diff {
         source: "vm".into(),
         from: "monday".into(),
@@ -93,8 +90,46 @@ fn a_diff_passes_its_mark_on_to_the_disk_that_it_is_applied_to() {
     };
     let mut bytes = Vec::new();
     paddock_diff::Writer::new(&mut bytes, paddock_diff::Header::Diff(diff)).unwrap().finish().unwrap();
+    bytes
+}
 
-    feed(&rig, "apply - vm", &bytes).unwrap();
+#[test]
+fn a_group_keeps_its_last_moment_of_which_no_disk_is_marked() {
+    let rig = small_cluster(1);
+    for disk in ["vm", "log"] {
+        rig.run(&format!("disk create {disk} 1M --label backup=yes --label vm=web"));
+    }
+    init(&rig);
+    set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 1");
+    let night = |night: usize| {
+        await_next_second();
+        rig.run(&format!("disk snapshot vm log auto.nightly.2999{night:04}T000000Z"));
+        rig.run("backup run --once");
+    };
+    let times_of = |disk| {
+        let points = rig.json::<Vec<serde_json::Value>>(&format!("backup list {disk}"));
+        Vec::from_iter(points.iter().map(|it| it["time"].as_u64().unwrap()))
+    };
+    night(1);
+    let sound = times_of("log");
+    rig.run("disk snapshot vm monday");
+    feed(&rig, "apply - vm", &marked_diff()).unwrap();
+
+    (2..=5).for_each(night);
+
+    for disk in ["vm", "log"] {
+        let kept = times_of(disk);
+        assert!(kept.starts_with(&sound) && kept.len() < 5, "{disk} has {kept:?}");
+    }
+}
+
+#[test]
+fn a_diff_passes_its_mark_on_to_the_disk_that_it_is_applied_to() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    rig.run("disk snapshot vm monday");
+
+    feed(&rig, "apply - vm", &marked_diff()).unwrap();
 
     assert!(is_marked(&rig, "vm"));
     rig.run("disk snapshot vm wednesday");
