@@ -20,3 +20,8 @@ A host that dies keeps the snapshots that it was reading until it returns, or an
 ## Test
 
 `neither_a_retention_nor_a_runner_removes_a_snapshot_whose_reader_waits_for_its_gateway`
+
+## Attack
+
+A tester's named reader over TCP ended while its gateway restarted, and `--keep` then spared its snapshot for good. The first guess was that it stayed awaited, but it stayed connected to the gateway's former process.
+A named reader now counts only until its gateway starts again. A process counts until the gateway sees it end. Test: `a_named_reader_keeps_its_snapshot_only_until_its_gateway_starts_again`.

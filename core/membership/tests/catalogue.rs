@@ -221,3 +221,24 @@ fn neither_a_retention_nor_a_runner_removes_a_snapshot_whose_reader_waits_for_it
     assert!(matches!(cluster.command(expiry), Err(Refusal::InUse { .. })));
     assert_eq!(cluster.command(Command::RemoveSnapshot { disk, name: "auto.1".into() }), Ok(()));
 }
+
+#[test]
+fn a_named_reader_keeps_its_snapshot_only_until_its_gateway_starts_again() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    cluster.command(Command::Snapshot { disk, name: "auto.1".into() }).unwrap();
+    let ExportStatus { snapshot, version, .. } =
+        cluster.state.export_status("d1@auto.1", by.gateway).unwrap();
+    let OwnerEvent::Report(report) =
+        KeyReport::of_one(cluster.disk("d1"), by, cluster::name(1), Step::Connect)
+    else {
+        unreachable!()
+    };
+    cluster.order(OwnerEvent::Report(KeyReport { snapshot, replaces: version, ..report }).into()).unwrap();
+    let expiry = || Command::ExpireSnapshot { disk, name: "auto.1".into() };
+
+    cluster.report_gone(by);
+    assert!(matches!(cluster.command(expiry()), Err(Refusal::InUse { .. })));
+    cluster.hello("g1", 2);
+    assert_eq!(cluster.command(expiry()), Ok(()));
+}

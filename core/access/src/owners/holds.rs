@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_catalogue::{Attachment, Disk, Hold, KeyState, Snapshot};
+use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Snapshot};
 use paddock_state_base::{Feature, Format, Refusal, SnapshotId};
 use paddock_types::Position;
 
@@ -55,8 +55,16 @@ impl AccessControl {
     /// A reader for which routine removals wait. That includes one whose gateway is away, or has hung up on it. No operator
     /// sees such a removal, and the reader would get errors when it went on.
     pub(crate) fn spared_reader(&self, snapshot: SnapshotId) -> Option<&Attachment> {
-        let may_go_on = |it: &&Attachment| {
-            matches!(it.state, KeyState::Connected | KeyState::Awaited) && !it.key.is_copy()
+        // Nobody may ever see a named client end, so it counts only until its gateway has been started again.
+        let is_with_its_gateway = |it: &Attachment| {
+            it.process()
+                .zip(self.gateway(it.host))
+                .is_some_and(|(served, latest)| served.session == latest.session)
+        };
+        let may_go_on = |it: &&Attachment| match (it.key, it.state) {
+            (Key::Process(..), KeyState::Connected | KeyState::Awaited) => true,
+            (key, KeyState::Connected) => key.is_name() && is_with_its_gateway(it),
+            _ => false,
         };
         let absent =
             || self.owners.readers_of(snapshot).find(may_go_on).filter(|_| self.has(AWAITED_READERS));
