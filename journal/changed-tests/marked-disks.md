@@ -11,3 +11,5 @@ A disk that may have lost data now [refuses new clients](../binding-marks.md).
 Tests that import a file without a partition table now give `--raw`, and the shared image of `images.rs` has got a partition table. Tests that apply Ceph's diffs from `monday` give `--force`. `a_diff_of_ceph_that_may_be_another_image_s_is_refused` no longer needs a second disk to get its refusal.
 
 `the_api_s_description_has_the_body_of_every_request_that_takes_one` lists the requests that take no body. It now has the one by which a copy marks its disk.
+
+The fuzz target `replica` opened the attacker's snapshots at its end, which a mark that the attacker had raised now refused (seed 66). It acknowledges the marks of the attacker's two disks first. A mark on the victim's disk still fails it.

@@ -58,7 +58,7 @@ fn event_logs_keep_the_version_of_format_3_until_the_format_rises() {
     assert!(all_have(10));
     release(&rig, "g1");
 
-    rig.until_status("every log has the new version", |_| all_have(11));
+    rig.until_status("every log has the new version", |_| all_have(12));
     release(&rig, "n1");
     rig.settle();
     assert_eq!(rig.status().format, Format::NEWEST.0);
