@@ -624,3 +624,5 @@ These files still tell of an open case, which a later design has cured.
 - [The runbook for drives that are set aside zeroed parts of other disks](set-aside-drives-are-given-up.md)
 - [Two runbooks ended in a refusal on a node with several drives](no-new-data-folder-for-several-drives.md)
 - [Points were stored with success, and could never be restored](large-group-s-points-cannot-be-restored.md)
+- [The runners of a rehearsal's copy wrote to the original's stores](a-copy-s-runners-write-as-the-original.md)
+- [An admin of the original turned to a rehearsal's copy](an-admin-turns-to-a-copy.md)

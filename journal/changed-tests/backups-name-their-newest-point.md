@@ -9,3 +9,5 @@ The author of the change wrote this. No limit, timing, workload or seed changed.
 | `a_group_whose_disks_came_back_one_by_one_is_not_restored_in_part` | It gets the one disk with `--without`, and not with `--at`. That moment lacks a disk of the previous one, so `--at` alone is now refused too. |
 
 A tester checked these changes, and judged the first two as strict as before. The third no longer ran the refusal's own advice, and did not assert that `--at` alone is refused. It now does both.
+
+The two tests that count a store's objects have since come to count one more, the cluster's record under `_clusters`.

@@ -63,25 +63,27 @@ impl Learned {
         format!("{}\n{SOURCE_PREFIX}{};{}\n", self.addresses.join("\n"), contacts.join(","), self.anchor)
     }
 
-    /// Nothing, if one of the `contacts` is new to the file: the host may then be a copy. A file of release 0.4.0 names no
-    /// contacts, so `old_contacts` stand in for those.
+    /// Nothing, if one of the `contacts` is new to the file, or none is of those that it came from: the host may then
+    /// mean another history. A file of release 0.4.0 names no contacts, so `old_contacts` stand in for those.
     pub fn from_file(text: &str, contacts: &[String], old_contacts: &[String]) -> Self {
-        let mut learned = Self::default();
+        let (mut learned, mut keeps_a_contact) = (Self::default(), true);
         let mut known = Vec::from_iter(old_contacts.iter().map(String::as_str));
         for word in text.split_whitespace() {
             let Some(source) = word.strip_prefix(SOURCE_PREFIX) else {
                 learned.addresses.push(word.to_owned());
                 continue;
             };
-            let Some((contacts, Ok(anchor))) = source.rsplit_once(';').map(|(all, it)| (all, it.parse()))
+            let Some((sources, Ok(anchor))) = source.rsplit_once(';').map(|(all, it)| (all, it.parse()))
             else {
                 return Self::default();
             };
-            (known, learned.anchor) = (contacts.split(',').collect(), anchor);
+            (known, learned.anchor) = (sources.split(',').collect(), anchor);
+            // A copy names the original's voters that were not copied, so learned addresses alone prove nothing.
+            keeps_a_contact = contacts.is_empty() || contacts.iter().any(|it| known.contains(&it.as_str()));
         }
         let is_known =
             |contact: &String| known.contains(&contact.as_str()) || learned.addresses.contains(contact);
-        if contacts.iter().all(is_known) { learned } else { Self::default() }
+        if keeps_a_contact && contacts.iter().all(is_known) { learned } else { Self::default() }
     }
 }
 
@@ -101,7 +103,7 @@ mod tests {
         for contacts in ["a:1 [::1]:1", "[::1]:1", "d:1 a:1", ""] {
             assert_eq!(Learned::from_file(&file, &list(contacts), &[]), learned, "{contacts}");
         }
-        for contacts in ["x:1", "a:1 x:1", "c:1 x:1"] {
+        for contacts in ["x:1", "a:1 x:1", "c:1 x:1", "c:1 d:1"] {
             assert_eq!(
                 Learned::from_file(&file, &list(contacts), &list("x:1")),
                 Learned::default(),

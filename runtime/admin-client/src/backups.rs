@@ -2,11 +2,25 @@
 
 use http::Method;
 use paddock_admin_types::{BackupReport, Disk, NewMirrorMark};
+use paddock_contacts::{Anchor, Learned};
 
+use crate::contacts::Contacts;
 use crate::transport::Request;
-use crate::{Client, Result, escaped};
+use crate::{Client, NODE_TIMEOUT, Result, escaped};
 
 impl Client {
+    /// The voters' addresses, and the anchor, which tells the cluster from a copy of it.
+    pub fn whereabouts(&self) -> Result<Learned> {
+        self.position().map(|_| self.contacts.last_named())
+    }
+
+    /// Whether a node answers at this address, and has this anchor.
+    pub fn has_anchor_at(&self, address: &str, anchor: Anchor) -> bool {
+        let contacts = Contacts::new(vec![address.to_owned()], None);
+        self.ask::<u64>(&contacts, &Request::get("/position"), NODE_TIMEOUT).is_ok()
+            && contacts.last_named().anchor == anchor
+    }
+
     pub fn report_backups(&self, runner: &str, report: &BackupReport) -> Result<()> {
         self.send(&Request::new(Method::PUT, format!("/backup-reports/{}", escaped(runner))).with(report))
     }

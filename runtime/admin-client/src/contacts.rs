@@ -28,6 +28,8 @@ struct History {
     anchor: Anchor,
     /// A configured node has answered from its recorded address.
     is_chosen: bool,
+    /// What the last node that was believed has named, whether or not that was saved.
+    last_named: Learned,
 }
 
 impl Contacts {
@@ -36,13 +38,23 @@ impl Contacts {
         let (voters, mut addresses) = (Learned::from_file(&text, &configured, &[]), configured.clone());
         add_new(&mut addresses, &voters.addresses);
         let (anchor, is_outdated) = (voters.anchor, text != voters.to_file(&configured));
-        let history = Mutex::new(History { voters, is_outdated, anchor, is_chosen: false });
+        let history = Mutex::new(History {
+            voters,
+            is_outdated,
+            anchor,
+            is_chosen: false,
+            last_named: Learned::default(),
+        });
         Self { configured, cache_file, addresses: Mutex::new(addresses), history }
     }
 
     /// How many voters the cluster had when it last answered, or 0 if that is not kept.
     pub(crate) fn known_voters(&self) -> usize {
         locked(&self.history).voters.addresses.len()
+    }
+
+    pub(crate) fn last_named(&self) -> Learned {
+        locked(&self.history).last_named.clone()
     }
 
     /// What a request to this address must show. A configured node needs nothing, since it chooses the history.
@@ -88,6 +100,7 @@ impl Contacts {
     pub(crate) fn set_voters(&self, named: Learned) {
         self.add(&named);
         let mut history = locked(&self.history);
+        history.last_named = named.clone();
         let is_new = !named.addresses.is_empty() && (history.voters != named || history.is_outdated);
         if let Some(path) = self.cache_file.as_ref().filter(|_| is_new) {
             // The folder may well be read-only.

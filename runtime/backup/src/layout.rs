@@ -3,6 +3,7 @@
 //! | Object | Holds |
 //! | --- | --- |
 //! | `_store/KEY` | nothing, encrypted. This *sign* shows that this is the store, and that the key fits. |
+//! | `_clusters/CLUSTER` | the cluster's anchor, and digests of its voters' addresses. They [keep a copy out](crate::original). |
 //! | `_newest/CLUSTER/DISK` | the name of the disk's newest manifest, if it is there at all. It gives an old listing away. |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
 //! | the same, and `.receipt` | nothing. It is written next, so that a lost manifest does not hide its point. |
@@ -24,6 +25,7 @@ use crate::objects::{MAX_OBJECT_BYTES, Stream};
 use crate::{Backups, Result, damaged};
 
 pub(crate) const SIGNS: &str = "_store";
+pub(crate) const CLUSTERS: &str = "_clusters";
 pub(crate) const POINTS: &str = "_points";
 pub(crate) const DATA: &str = "_data";
 const NEWEST: &str = "_newest";

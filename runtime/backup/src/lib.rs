@@ -4,8 +4,8 @@
 //! with the diffs that build on it. The *runner* keeps no state, so any number may run, and any may be killed. Four rules
 //! make that safe:
 //!
-//! - Every object has a name of its own, with a random part, so none is ever overwritten. The two
-//!   exceptions, a sign and the name of a disk's newest point, hold no data.
+//! - Every object has a name of its own, with a random part, so none is ever overwritten. The three
+//!   exceptions, a sign, a cluster's whereabouts and the name of a disk's newest point, hold no data.
 //! - A point exists only once its manifest is written, which follows all its data.
 //! - Chains share nothing, and only whole chains are deleted, manifests first.
 //! - A chain is deleted because newer ones have been read back, and never because something is missing.
@@ -19,6 +19,7 @@ mod keys;
 mod layout;
 mod mirror;
 mod objects;
+mod original;
 mod prune;
 mod restore;
 mod runner;

@@ -58,7 +58,7 @@ impl Backups<'_> {
         group: Option<&str>,
         full: bool,
     ) -> Result<Vec<Listed>> {
-        self.check_key_is_copied().and_then(|()| self.check_store())?;
+        self.check_key_is_copied().and_then(|()| self.check_store_for(cluster))?;
         let find = |name: &String| cluster.admin().disk(name);
         let found =
             disks.iter().map(|name| find(name).map(|it| (it.id, it))).collect::<Result<BTreeMap<_, _>>>()?;
@@ -265,7 +265,7 @@ impl Backups<'_> {
         let (Some(&snapshot), Some(keep)) = (snapshots.last(), policy.backups) else {
             return remove_snapshots(cluster, disk, surplus).map(|()| None);
         };
-        self.check_store()?;
+        self.check_store_for(cluster)?;
         let (source, group) = (source_of(cluster, disk), unit.group_of(snapshot));
         let (mut history, mut made) = (self.history(&source)?, Ok(None));
         // Another runner may have stored a later one. And a period gets only one point, or whoever can take or remove the

@@ -63,3 +63,37 @@ impl LearnedFile {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn voters(addresses: &[&str]) -> Learned {
+        Learned { addresses: addresses.iter().map(ToString::to_string).collect(), ..Learned::default() }
+    }
+
+    #[tokio::test]
+    async fn the_file_stays_until_the_process_has_learned_and_follows_each_change_of_the_voters() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("voters");
+        let file = || LearnedFile { path: path.clone(), contacts: Vec::new() };
+        let (text, old) = (|| fs::read_to_string(&path).unwrap(), voters(&["a:1", "b:1"]).to_file(&[]));
+        fs::write(&path, &old).unwrap();
+
+        let (_, nothing) = watch::channel(Learned::default());
+        file().follow(nothing).await;
+        assert_eq!(text(), old);
+
+        let (sender, latest) = watch::channel(Learned::default());
+        tokio::spawn(file().follow(latest));
+        for learned in [voters(&["a:1", "c:1"]), voters(&["d:1"])] {
+            sender.send_replace(learned.clone());
+            let saved = async {
+                while text() != learned.to_file(&[]) {
+                    sleep(MIN_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(60), saved).await.expect("the file was not replaced");
+        }
+    }
+}

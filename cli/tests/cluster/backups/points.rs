@@ -245,7 +245,11 @@ fn a_name_that_several_disks_have_had_means_the_one_that_has_it_now_or_else_is_r
     assert_eq!(points(&rig, "vm").len(), 2);
     rig.run(&format!("backup forget {} --yes", first.0));
     assert!(restored(&rig, "vm") == second.1);
-    assert_eq!(objects(&rig, "").len(), 5, "a sign, a manifest, its receipt, its name and its data");
+    assert_eq!(
+        objects(&rig, "").len(),
+        6,
+        "a sign, the cluster's whereabouts, a manifest, its receipt, its name and its data"
+    );
 }
 
 #[test]

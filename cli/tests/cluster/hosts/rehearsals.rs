@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Status, VoterState};
 use paddock_daemon::Config;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Format;
 use rustix::process::{Signal, kill_process};
 
@@ -85,6 +86,64 @@ fn the_commands_and_the_gateway_of_a_copy_never_reach_the_original() {
 
     assert!(!site.run("disk list").contains("forced"));
     assert_eq!(site.client("n3", "vm").read(0, 6).unwrap(), b"monday");
+}
+
+#[test]
+fn a_copy_writes_nothing_to_its_original_s_stores_and_a_node_that_moves_stops_no_backup() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M --label backup=nightly --label mirror=dr");
+    site.client("n1", "vm").write(0, b"monday").unwrap();
+    fs::create_dir(site.path("stores")).unwrap();
+    site.run("backup init stores/backups --key-copy key");
+    site.run("mirror enable dr --label mirror=dr --lag 10s --store stores/mirrors");
+    site.run("backup now vm");
+    site.run("mirror run --once");
+    let (new, contacts) = (free_address(), [address_of(&site, "n1")]);
+    site.stop("n3");
+    reconfigure(&site, "n3", new, &contacts);
+    site.start("node", "n3");
+    site.run(&format!("node address n3 {new}"));
+    site.run("wait --timeout 120s");
+    site.run("backup now vm");
+    site.run("mirror run --once");
+    for node in COPIED {
+        site.stop(node);
+    }
+    let mut copy = copy_of(&site, &["n1", "n2"], &["n1", "n2"]);
+    force(&mut copy, &["n1", "n2"]);
+    let files = || succeed(Command::new("find").arg(site.path("stores")).args(["-printf", "%p %T@\n"]));
+    let before = files();
+
+    for line in ["backup now vm", "backup run --once", "mirror run --once", "mirror demote dr"] {
+        let said = copy.refusal("", line);
+        assert!(said.contains("may be a copy") && said.contains("delete _clusters/"), "{line}: {said}");
+    }
+
+    assert_eq!(files(), before);
+    fs::remove_dir_all(site.path("stores/backups/_clusters")).unwrap();
+    copy.run("backup now forced");
+}
+
+#[test]
+fn an_admin_does_not_turn_to_a_copy_at_a_contact_that_the_cluster_has_left() {
+    let (mut site, mut copy) = copy_n3_to_the_former_address_of_n1();
+    let (former, n2) = (address_of(&copy, "n3"), address_of(&site, "n2"));
+    let admin = format!("credential = 'admin.pem'\nremember = 'admin.nodes'\nnodes = ['{former}', '{n2}']");
+    fs::write(site.path("n1/admin.toml"), admin).unwrap();
+    for node in COPIED {
+        site.start("node", node);
+    }
+    site.run("wait --timeout 120s");
+    for node in COPIED {
+        site.stop(node);
+    }
+    force(&mut copy, &["n1", "n3"]);
+
+    let said = site.command("disk list").output().unwrap().stdout;
+
+    expect_failure("the copy has answered", || {
+        assert!(!String::from_utf8_lossy(&said).contains("forced"), "the copy has answered");
+    });
 }
 
 /// The nodes restart in between, and so are without a quorum when they first hear the copy.

@@ -7,6 +7,7 @@ use paddock_membership::MirrorPoint;
 
 use super::layout::{Note, folder_of};
 use super::{Choice, Mirror, Mirrors, WORKERS};
+use crate::original::MAY_BE_COPY;
 use crate::{Result, digest_number, during, in_parallel};
 
 /// The first bits of a group's id stand for its mirror, and the others for its name.
@@ -71,8 +72,13 @@ impl Mirrors<'_> {
     pub(super) fn survey(&self, choice: Choice) -> Result<Survey<'_>> {
         self.check_has(choice)?;
         let all = &self.backups.config.mirrors;
-        let mut survey =
-            Survey { groups: Vec::new(), emptied: Vec::new(), store: self.backups.check_store() };
+        let store = match self.backups.check_store_for(self.cluster) {
+            Err(problem) if problem.code == MAY_BE_COPY || problem.kind == Kind::Unreachable => {
+                return Err(problem);
+            }
+            store => store,
+        };
+        let mut survey = Survey { groups: Vec::new(), emptied: Vec::new(), store };
         for (mirror, policy) in all.iter().filter(|it| choice.mirror.is_none_or(|name| name == it.0)) {
             let mut groups = BTreeMap::new();
             let new = |id| Group {

@@ -1,0 +1,39 @@
+//! Keeps a copy of a cluster, as in a rehearsal, from writing to the store in the original's name.
+//!
+//! A copy has the original's id, keys and disks. But it has an anchor of its own, and none of its nodes runs at an address
+//! of the original's (address rule). So the store remembers the anchor and the voters' addresses of each cluster that uses
+//! it. A cluster that shows another anchor is the same one only if a node at one of those addresses has that anchor too.
+
+use paddock_admin_types::{Kind, Problem};
+use paddock_contacts::{Anchor, Learned};
+
+use crate::layout::CLUSTERS;
+use crate::{Backups, Cluster, Result, digest};
+
+pub(crate) const MAY_BE_COPY: &str = "may_be_copy";
+const MAX_RECORD_BYTES: usize = 4096;
+
+impl Backups<'_> {
+    /// Fails unless this is the store, and the cluster is the one that has used it under that id so far.
+    pub(crate) fn check_store_for(&self, cluster: &dyn Cluster) -> Result<()> {
+        self.check_store()?;
+        let (admin, name) = (cluster.admin(), format!("{CLUSTERS}/{}", cluster.admin().cluster()));
+        let stored = self.store.find(&name, MAX_RECORD_BYTES)?.unwrap_or_default();
+        let stored = String::from_utf8_lossy(&stored);
+        let words = Vec::from_iter(stored.split_whitespace());
+        let Learned { addresses, anchor } = admin.whereabouts()?;
+        let has_stayed = |it: &String| words.contains(&&*digest(it)) && admin.has_anchor_at(it, anchor);
+        let is_known = words.first().is_none_or(|it| *it == anchor.to_string());
+        if anchor == Anchor::NOWHERE || !(is_known || addresses.iter().any(has_stayed)) {
+            let store = &self.config.store;
+            return Err(Problem::new(Kind::Unsafe, MAY_BE_COPY, format!("this may be a copy of the cluster that uses {store}"))
+                .because("its nodes have moved, and none answers at an address that the store remembers")
+                .next(format!(
+                    "give a copy a store of its own; if the cluster itself has moved, and no copy runs, delete {name} in the store"
+                )));
+        }
+        let digests = Vec::from_iter(addresses.iter().map(|it| digest(it)));
+        let record = format!("{anchor} {}\n", digests.join(" "));
+        if record == stored { Ok(()) } else { self.store.put(&name, record.into_bytes()) }
+    }
+}
