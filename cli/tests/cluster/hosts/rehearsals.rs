@@ -109,8 +109,11 @@ fn a_copy_writes_nothing_to_its_original_s_stores_and_a_node_that_moves_stops_no
     for node in COPIED {
         site.stop(node);
     }
-    let mut copy = copy_of(&site, &["n1", "n2"], &["n1", "n2"]);
-    force(&mut copy, &["n1", "n2"]);
+    let mut copy = copy_of(&site, &COPIED, &COPIED);
+    for node in COPIED {
+        copy.start("node", node);
+    }
+    copy.run("wait --timeout 120s");
     let files = || succeed(Command::new("find").arg(site.path("stores")).args(["-printf", "%p %T@\n"]));
     let before = files();
 
@@ -120,8 +123,9 @@ fn a_copy_writes_nothing_to_its_original_s_stores_and_a_node_that_moves_stops_no
     }
 
     assert_eq!(files(), before);
-    fs::remove_dir_all(site.path("stores/backups/_clusters")).unwrap();
-    copy.run("backup now forced");
+    fs::remove_dir_all(site.path("stores/mirrors/_clusters")).unwrap();
+    copy.run("mirror status");
+    assert!(site.path("stores/mirrors/_clusters").exists());
 }
 
 #[test]
