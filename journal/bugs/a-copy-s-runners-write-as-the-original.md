@@ -17,7 +17,8 @@
 
 ## What remains
 
-- The first cluster to use a store without a record is taken for the original. A store of 0.4.0 has none.
+- The first cluster to use a store without a record is taken for the original. A store of 0.4.0 has none, and one that the store refuses to give counts as none.
+- A store that lets no object be overwritten keeps its first record.
 - The record follows the voters only when a runner uses the store. A copy at an address that a voter has left since then passes.
 - A copy without an anchor of its own passes: one at the original's addresses in another network, or one in format 3 that was not forced.
 - `backup forget` needs no cluster, and is not checked.

@@ -10,4 +10,4 @@ The author of the change wrote this. No limit, timing, workload or seed changed.
 
 A tester checked these changes, and judged the first two as strict as before. The third no longer ran the refusal's own advice, and did not assert that `--at` alone is refused. It now does both.
 
-The two tests that count a store's objects have since come to count one more, the cluster's record under `_clusters`.
+Those two tests, and `every_command_outlasts_a_store_that_spoils_each_first_answer_or_cuts_its_listings`, have since come to count one more object, the cluster's record under `_clusters`.

@@ -3,7 +3,7 @@
 //! | Object | Holds |
 //! | --- | --- |
 //! | `_store/KEY` | nothing, encrypted. This *sign* shows that this is the store, and that the key fits. |
-//! | `_clusters/CLUSTER` | the cluster's anchor, and digests of its voters' addresses. They [keep a copy out](crate::original). |
+//! | `_clusters/CLUSTER` | the cluster's anchor, the day, and digests of its voters' addresses. They [keep a copy out](crate::original). |
 //! | `_newest/CLUSTER/DISK` | the name of the disk's newest manifest, if it is there at all. It gives an old listing away. |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
 //! | the same, and `.receipt` | nothing. It is written next, so that a lost manifest does not hide its point. |

@@ -8,7 +8,8 @@ use paddock_admin_types::{Kind, Problem};
 use paddock_contacts::{Anchor, Learned};
 
 use crate::layout::CLUSTERS;
-use crate::{Backups, Cluster, Result, digest};
+use crate::store::{is_of_store, is_unknown};
+use crate::{Backups, Cluster, Result, digest, now};
 
 pub(crate) const MAY_BE_COPY: &str = "may_be_copy";
 const MAX_RECORD_BYTES: usize = 4096;
@@ -18,7 +19,7 @@ impl Backups<'_> {
     pub(crate) fn check_store_for(&self, cluster: &dyn Cluster) -> Result<()> {
         self.check_store()?;
         let (admin, name) = (cluster.admin(), format!("{CLUSTERS}/{}", cluster.admin().cluster()));
-        let stored = self.store.find(&name, MAX_RECORD_BYTES)?.unwrap_or_default();
+        let stored = unless_refused(self.store.find(&name, MAX_RECORD_BYTES))?.unwrap_or_default();
         let stored = String::from_utf8_lossy(&stored);
         let words = Vec::from_iter(stored.split_whitespace());
         let Learned { addresses, anchor } = admin.whereabouts()?;
@@ -33,7 +34,16 @@ impl Backups<'_> {
                 )));
         }
         let digests = Vec::from_iter(addresses.iter().map(|it| digest(it)));
-        let record = format!("{anchor} {}\n", digests.join(" "));
-        if record == stored { Ok(()) } else { self.store.put(&name, record.into_bytes()) }
+        // The day has it written anew before a bucket's rule for old objects takes it.
+        let record = format!("{anchor} {} {}\n", now() / 86_400, digests.join(" "));
+        if record == stored { Ok(()) } else { unless_refused(self.store.put(&name, record.into_bytes())) }
+    }
+}
+
+/// A store that has archived the record, or lets no object be overwritten, must still take backups.
+fn unless_refused<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(problem) if is_of_store(&problem) && !is_unknown(&problem) => Ok(T::default()),
+        outcome => outcome,
     }
 }

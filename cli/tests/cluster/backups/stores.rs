@@ -53,7 +53,7 @@ fn every_command_outlasts_a_store_that_spoils_each_first_answer_or_cuts_its_list
             assert!(restored(&rig, "vm") == guest.image, "{fault:?}");
             rig.run("backup forget vm --yes");
         });
-        assert_eq!(store.state().objects.len(), 1, "only the sign stays: {fault:?}");
+        assert_eq!(store.state().objects.len(), 2, "only the sign and the cluster's record stay: {fault:?}");
     }
 }
 
