@@ -140,6 +140,7 @@ These exceptions are new in the list, but describe faults that were found since,
 V145 to V153 are new, for pools, backups, mirrors, encryption and the replacing of a gateway's process.
 
 In 0.5.0, V163 has an exception: a disk that is restored beside its original does not get the label by which a policy forms groups. V162 loses its exception for a disk without a point, for moments that 0.5.0 has stored.
+
 ## Clients in 0.5.0
 
 | Id | What has changed | Why | Verdict |
@@ -147,6 +148,7 @@ In 0.5.0, V163 has an exception: a disk that is restored beside its original doe
 | V17 | A writer that the gateway cannot see has one connection, and not 64, unless it shows a name over TCP. | [Two such clients both wrote](bugs/two-machines-wrote-with-one-token.md). | Weaker, so that V35 and V36 hold. |
 | V35, V36 | Two unseen clients with one token both write only if the second comes from the same place while the first has no connection, or from anywhere once the first one's socket [was closed in good order](bugs/guards-for-unseen-clients-hit-sound-ones.md). Names over TCP are as before. | The same. | Stronger. |
 | V37 | A take-over during a migration fences both sides. | [It fenced only the source](bugs/take-over-left-a-migration-s-destination.md). | Stronger. |
+
 ## Marked disks, in 0.5.0
 
 A disk that may have lost data no longer opens for a new client until its loss is acknowledged, and its raw export needs `--unmarked`. `disk import` refuses a backup that has the length of a raw image, without `--backup`. [The decision](binding-marks.md) has the reasons.
@@ -155,3 +157,10 @@ A disk that may have lost data no longer opens for a new client until its loss i
 That only one site of a mirror can be promoted after a demotion is promised only [if both run 0.5.0](bugs/both-sites-open-beside-0-4-0.md). It never held for 0.4.0.
 
 In 0.5.0, V3 is stronger: [a stale epoch is served for at most a lease](pledges.md), even if most grantors are cut off. V25 is **weaker** for that. If most voters are lost in the last step of an epoch, running guests wait until they are back.
+
+## Credentials, limits and waves, in 0.5.0
+
+- An admin's new key [keeps each limit that is not named](bugs/new-key-has-the-limit-of-the-first-credential.md). One option used to replace them all.
+- A disk [keeps its allowance](bugs/each-change-of-limits-gives-a-burst.md) when its limits change, and gets no new burst.
+- Two pools may no longer reboot at once if each [shares a host with a third](bugs/wave-ignores-its-hosts-other-nodes.md).
+- `--group-by` gives [one moment only to the disks of one project](bugs/group-by-joins-projects.md).
