@@ -81,6 +81,7 @@ Each is now a [`Flaw`](../tools/model/src/mirror/flaw.rs), and `--break` prints 
 
 Two more were in the upgrade. A source that has only old copies left looks like a standby by its marks, so its claim must decide. And a mark does not say whether a promotion was forced, so a converted source counts as forced.
 One check was too strict: it demanded a way out without force after a `rejoin` that had seen an old note. No note can prove that a split still lasts, so that became a cost above.
+A review found that change wider than meant. After every `rejoin`, and until the standby's next point, the model counts the group as forced. That also switches off `OpenAtBothSites` and `PromotionLacksWrite` for so long. A flag of its own should replace it before the design is built.
 
 The other flaws each take away a rule that we had from the start. Each gives a counterexample too.
 

@@ -13,3 +13,5 @@ Tests that import a file without a partition table now give `--raw`, and the sha
 `the_api_s_description_has_the_body_of_every_request_that_takes_one` lists the requests that take no body. It now has the one by which a copy marks its disk.
 
 The fuzz target `replica` opened the attacker's snapshots at its end, which a mark that the attacker had raised now refused (seed 66). It acknowledges the marks of the attacker's two disks first. A mark on the victim's disk still fails it.
+
+An independent review found these as strict as before, with two gaps. The audit's operator acknowledged any mark, and now does so only after a forced quorum or an accepted loss. The seeded runs cannot see a false mark, which they never could.

@@ -13,3 +13,5 @@ Nine of them still failed on the code before these changes, and pass after them.
 ## Half of the upgrades begin in format 4
 
 The new feature `LastRelease` comes last in the list, so a seed draws the same other features as before. Together with `Upgrade` it founds the cluster in format 4, and alone it does nothing.
+
+An independent review found three of the four as strict as before. The trial of a slow link is not: above seven nodes it has a lighter load, and fresh processes.

@@ -13,3 +13,5 @@ For format 5, `replicas_that_are_cut_off_with_most_grantors_serve_the_last_epoch
 `voters_that_are_cut_off_from_most_grantors_begin_no_epoch_and_confirm_no_take_over` now runs in both formats. In format 5 the missing pledges hold its epoch back too, which would hide a barrier that does not wait.
 
 The lease's invariant that no reply waits for a position beyond those that voters have named is gone, since a pledged reply does just that.
+
+An independent review found no assertion changed. It noted that format 5 has lost the two stories about the leases of nodes that had left, and that the invariant could have been kept, with the highest pledged position as its bound.

@@ -74,14 +74,17 @@ SICK_HOSTS = {
 
 def follow_runbooks(t: Trial) -> None:
     """Gives the commands that status asks for, once the cluster has had time to heal by itself."""
+    has_overridden = False
     for _ in range(4):
         if t.attempt("wait", "--timeout", "15s").returncode == 0:
             return
         if says(t, "AWAITING_FORCE_QUORUM"):
             t.say("the operator forces a quorum:", t.attempt("force-quorum", "--yes").returncode)
+            has_overridden = True
         elif says(t, "DRIVES_UNVERIFIED") or says(t, "DATA_LOST"):
             t.say("the operator accepts a loss:", t.attempt("accept-loss", "--yes").returncode)
-        if says(t, "DISKS_NEED_CHECKING"):
+            has_overridden = True
+        if has_overridden and says(t, "DISKS_NEED_CHECKING"):
             t.say("the operator acknowledges a loss:", t.attempt("disk", "acknowledge-loss", "--all").returncode)
 
 

@@ -111,7 +111,7 @@ first.")]
         #[arg(long, conflicts_with = "name")]
         all: bool,
     },
-    /// Let a saved VM have its disks without the tokens that it ran with; first check that nobody has changed them
+    /// Let a saved VM, or a writer that was refused as a second client, have its disks; first check that nobody else has changed them
     #[command(after_help = "Example:\n  paddock disk admit web-1 web-1-data")]
     Admit {
         /// Disks, for their next client, or DISK@SNAPSHOT, for all its readers

@@ -43,7 +43,7 @@ pub(crate) enum Command {
         // Off by default, because the slots of an absent node are copied from the others, damage and all. It lets a
         // node go that will never return. Use it only for such a node. The gain was not measured. See
         // journal/bugs/last-good-copy-is-given-up.md.
-        /// Remove a node although its gateway serves VMs, or it is absent and may have the last good copy of damaged blocks
+        /// Remove a node although its gateway serves VMs, or it is absent and may have the last good copy of some data
         #[arg(long)]
         force: bool,
         #[command(flatten)]
