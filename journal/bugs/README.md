@@ -134,6 +134,62 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [The commands and the gateway of a rehearsal's copy work on the original](a-copy-s-clients-reach-the-original.md)
+- [Two refusals give useless advice about a drive of a known node](advice-ignores-a-drive-s-owner.md)
+- [An archive stopped all pruning in silence](archive-stops-pruning-in-silence.md)
+- [A project's attachments kept a forced eviction out](attachments-keep-a-forced-eviction-out.md)
+- [A backup at a standby mixed two points](backup-at-a-standby-mixes-two-points.md)
+- [The backups' key was logged, or used although exposed](backup-key-is-logged-or-exposed.md)
+- [A name stood for another disk](backup-takes-a-name-for-another-disk.md)
+- [Backups went to the system's drive](backups-go-to-the-system-drive.md)
+- [A busy store ended a restore](busy-store-ends-a-restore.md)
+- [`node zone` puts a stand-in into the zone of another copy](change-of-zone-puts-a-stand-in-beside-a-copy.md)
+- [A missing drive passes for being erased, and a repeated conversion erases again](conversion-s-stages-are-guessed.md)
+- [`disk create --if-absent` took a project's disk](create-if-absent-takes-a-project-s-disk.md)
+- [A cut listing passed for the whole](cut-listing-restores-an-old-point.md)
+- [A draining drive loses its stand-ins when its node reboots](draining-drive-loses-its-stand-ins.md)
+- [A node without its key formats plain drives in format 4](drive-is-formatted-plain-in-an-encrypted-cluster.md)
+- [Each change of a disk's limits gave it a new burst](each-change-of-limits-gives-a-burst.md)
+- [An empty manifest counted as a backup](empty-manifest-counts-as-a-backup.md)
+- [A bucket's expiry rule stopped all backups](expiry-rule-stops-all-backups.md)
+- [`--group-by` joined the disks of different projects](group-by-joins-projects.md)
+- [A group restore believed a partial moment](group-restore-believes-a-partial-moment.md)
+- [A group restore took the earlier moment of one second](group-restore-takes-the-earlier-moment.md)
+- [A guest that reconnected just as the format rose from 3 was refused its disk](guest-reconnects-as-the-format-rises.md)
+- [A runner backed up a half-imported image of Ceph](half-imported-image-is-backed-up.md)
+- [Imports trusted what they could not check](import-trusts-what-it-cannot-check.md)
+- [A disk that was labelled late missed its group's next point](late-disk-misses-its-group-s-point.md)
+- [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md)
+- [A disk that had lost data was served, and its backups came back unmarked](marked-disk-is-served-and-copied-unmarked.md)
+- [A missing folder stopped the snapshots](missing-folder-stops-snapshots.md)
+- [A move that had begun while its holder was away stalled a slot with two sound holders](move-outlasts-its-holder-s-return.md)
+- [A new disk overwrote the standby of another group's disk](new-disk-overwrites-another-group-s-standby.md)
+- [A new key had the limit of its name's first credential, or none](new-key-has-the-limit-of-the-first-credential.md)
+- [A host that is installed anew refuses a drive of its own](node-refuses-its-own-unlisted-drive.md)
+- [A node that restarts during `drive encrypt` stays down until the drive is overwritten](node-stays-down-while-its-drive-is-erased.md)
+- [One large part of an excerpt stopped a gateway](one-large-part-stops-a-gateway.md)
+- [One wrong answer to a listing deleted all old backups](one-wrong-listing-deletes-all-backups.md)
+- [One project's oversized commands stalled and filled all nodes](oversized-commands-stall-and-fill-all-nodes.md)
+- [A guest could make its raw image pass for a backup](raw-image-passes-for-a-backup.md)
+- [A 404 to a deletion passed for done](refused-deletion-passes-for-done.md)
+- [Removals and conversions give up the last good copy](removals-and-conversions-give-up-last-copies.md)
+- [A gateway's host kept its rights after another had replaced it](replaced-gateway-keeps-its-rights.md)
+- [A restart passes a reverted drive for complete](restart-hides-a-seen-revert.md)
+- [A restore took the old site's points](restore-takes-the-old-site-s-points.md)
+- [A resumed roll gave a mended command twice to one wave](resumed-roll-repeats-a-mended-command.md)
+- [A retention removed a snapshot under a reader that waited for its gateway](retention-removes-a-snapshot-under-a-waiting-reader.md)
+- [`scrub` finds no damage on a drive that is opened again](scrub-passes-a-drive-that-reopens.md)
+- [A share's passing error hid a point](share-s-error-hides-a-point.md)
+- [Replicas that were cut off with most grantors served a stale epoch without end](stale-epoch-for-a-whole-cut.md)
+- [A stalled pool stopped the backups of every pool](stalled-pool-stops-all-backups.md)
+- [A stand-in discards the last good copy of a block](stand-in-discards-the-last-good-copy.md)
+- [A stray file damaged a chain, and a killed upload's files stayed](stray-files-in-a-store.md)
+- [A time's offset was dropped](time-s-offset-is-dropped.md)
+- [Three kinds of true node are taken for copies](true-nodes-are-taken-for-copies.md)
+- [Undeleted backups were hidden, and deleted again](undeleted-backups-are-deleted-again.md)
+- [Unfinished requests filled a node](unfinished-requests-fill-a-node.md)
+- [A `disk recover` that waits overwrites a block that is lost later](waiting-recovery-takes-a-later-loss.md)
+- [A wave ignored the other nodes on its hosts](wave-ignores-its-hosts-other-nodes.md)
 - [`--keep` ignored a pool's quota](keep-ignores-a-pool-s-quota.md)
 - [The command after `drive add` did not know the drive](added-drive-is-unknown.md)
 - [A restarted gateway kept the memory of VMs that had ended](successor-inherits-guest-memory.md)

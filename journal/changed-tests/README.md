@@ -149,3 +149,8 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with unseen writers, whole take-overs and paused migrations](unseen-writers-and-take-overs.md)
 - [Changed checks: four mistakes that failed ten of 20,000 seeds](mistakes-of-the-healing-trials.md)
 - [Three stories of grantors that now run in format 4](pledges.md)
+- [Tests that changed with the cures of the backups' store and groups](backups-name-their-newest-point.md)
+- [Tests that the emptying rule has changed](emptying-rule.md)
+- [Tests that expected the rise to end at format 4](format-5.md)
+- [Tests that open a marked disk, and an import under its own name](marked-disks.md)
+- [The test of a part that outgrows a message](parts-in-pieces.md)
