@@ -189,10 +189,6 @@ impl Mirrors<'_> {
             Some(disk) if group.snapshot_at(&disk, point).is_some() => Ok(()),
             Some(disk) => {
                 self.close_as_source_is(&disk, part.manifest.settings.privacy)?;
-                // The copy replaces what was lost. If it fails, the return to that snapshot marks the disk again.
-                if part.is_full && disk.snapshots.last().is_some_and(|it| it.may_have_lost_data) {
-                    admin.acknowledge_loss(Some(&disk.exact_name()))?;
-                }
                 self.cluster.change_standby(&disk, &mut open()?)
             }
             None if part.is_full => {
@@ -212,6 +208,11 @@ impl Mirrors<'_> {
         };
         if differs(snapshot, part) {
             return remove_snapshots(self.cluster, disk, [snapshot]).map(|()| misfit("its checksum differs"));
+        }
+        // Only a full copy that has arrived replaces what the disk had lost.
+        let replaced = disk.snapshots.iter().take_while(|it| it.id != snapshot.id).last();
+        if part.is_full && !snapshot.may_have_lost_data && replaced.is_some_and(|it| it.may_have_lost_data) {
+            admin.acknowledge_loss(Some(&disk.exact_name()))?;
         }
         // A runner was killed before it recorded that. The next diff would have to read the whole disk.
         if snapshot.checksum.is_none() && snapshot.size == part.manifest.size {
