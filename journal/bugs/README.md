@@ -134,6 +134,8 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [A client that timed out passed for one that had ended](timed-out-client-passes-for-ended.md)
+- [A runner took a standby's mark off before the lost data was replaced](runner-unmarks-a-standby-too-early.md)
 - [The commands and the gateway of a rehearsal's copy work on the original](a-copy-s-clients-reach-the-original.md)
 - [Two refusals give useless advice about a drive of a known node](advice-ignores-a-drive-s-owner.md)
 - [An archive stopped all pruning in silence](archive-stops-pruning-in-silence.md)

@@ -73,6 +73,25 @@ fn a_token_works_from_anywhere_once_its_client_has_closed_its_socket() {
     tokens::open(&issued).unwrap().write(0, &[2]).unwrap();
 }
 
+/// Closing only one half stands for a network that delays the reset.
+#[test]
+fn a_client_that_gives_up_on_a_request_keeps_its_token_from_clients_elsewhere() {
+    let (rig, address) = cluster();
+    let issued = rig.issue("vm --host g1");
+    let mut client = open(&address, &issued.export).unwrap();
+    write(&mut client);
+    let all_nodes =
+        |verb: &str| rig.run(&format!("dev {verb} --dir {} {}", rig.dir().display(), rig.nodes().join(" ")));
+    all_nodes("pause");
+    client.write_all(&[raw::request(raw::WRITE, 0, 1), vec![2]].concat()).unwrap();
+    client.shutdown(std::net::Shutdown::Write).unwrap();
+    all_nodes("resume");
+    _ = client.read_to_end(&mut Vec::new());
+    close_without_goodbye(&rig, client);
+
+    assert!(tokens::open(&issued).is_err(), "a second client was let in");
+}
+
 #[test]
 fn a_client_that_has_closed_its_socket_holds_up_no_migration_whenever_its_token_is_removed() {
     for closes_first in [true, false] {

@@ -43,6 +43,8 @@ pub struct Connection<P> {
     unsent_cover: Cover,
     portion: Portion,
     input: Input,
+    /// The stream ended while a request was open, so the client may only have timed out, and may dial again.
+    has_left_requests: bool,
     /// The client may have closed its socket before a snapshot, with a write still in the network. A closed socket answers
     /// any byte with a reset. So the next write is held until the client's host has acknowledged one.
     must_probe: bool,
@@ -69,6 +71,7 @@ impl<P: Protocol> Connection<P> {
             socket,
             protocol,
             input: if backlog.is_empty() { Input::Socket } else { Input::Deferred },
+            has_left_requests: false,
             backlog: backlog.into(),
             backlog_cover: Cover::default(),
             unsent_cover: Cover::default(),
@@ -174,7 +177,7 @@ impl<P: Protocol> Frontend for Connection<P> {
         };
         match received {
             Err(Disconnect::Socket(error)) if error.kind() == ErrorKind::UnexpectedEof => {
-                self.input = Input::Ended
+                (self.input, self.has_left_requests) = (Input::Ended, !self.protocol.is_idle());
             }
             Err(violation @ Disconnect::Protocol(_)) => {
                 // The protocol may have queued its reason.
@@ -260,7 +263,8 @@ impl<P: Protocol> Frontend for Connection<P> {
     }
 
     fn has_closed_socket(&self) -> bool {
-        self.protocol.may_end_without_goodbye() && self.protocol.is_idle() && self.socket.is_closed_by_peer()
+        let is_between_requests = self.protocol.is_idle() && !self.has_left_requests;
+        self.protocol.may_end_without_goodbye() && is_between_requests && self.socket.is_closed_by_peer()
     }
 
     fn gives_up_at_end(&self) -> bool {
