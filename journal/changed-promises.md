@@ -164,3 +164,5 @@ In 0.5.0, V3 is stronger: [a stale epoch is served for at most a lease](pledges.
 - A disk [keeps its allowance](bugs/each-change-of-limits-gives-a-burst.md) when its limits change, and gets no new burst.
 - Two pools may no longer reboot at once if each [shares a host with a third](bugs/wave-ignores-its-hosts-other-nodes.md).
 - `--group-by` gives [one moment only to the disks of one project](bugs/group-by-joins-projects.md).
+
+A write that `NBD_CMD_DISC` follows on its connection is not taken for given up, and may land after a snapshot. The protocol demands that it be served.

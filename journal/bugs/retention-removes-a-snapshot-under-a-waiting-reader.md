@@ -25,3 +25,4 @@ A host that dies keeps the snapshots that it was reading until it returns, or an
 
 A tester's named reader over TCP ended while its gateway restarted, and `--keep` then spared its snapshot for good. The first guess was that it stayed awaited, but it stayed connected to the gateway's former process.
 A named reader now counts only until its gateway starts again. A process counts until the gateway sees it end. Test: `a_named_reader_keeps_its_snapshot_only_until_its_gateway_starts_again`.
+A second tester found that this also gave up a named QEMU whose process the gateway sees. Sparing every key for which `Key::process` answers was tried on real processes, and did not cure that; why is not known. So named readers are a known issue.
