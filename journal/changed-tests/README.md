@@ -154,3 +154,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that expected the rise to end at format 4](format-5.md)
 - [Tests that open a marked disk, and an import under its own name](marked-disks.md)
 - [The test of a part that outgrows a message](parts-in-pieces.md)
+- [A fuzzed gateway finishes a clone of its own disk](fuzzing-a-waiting-clone.md)

@@ -242,6 +242,14 @@ fn check_attacker_kept_to_its_disks(
                 });
                 allowed.history.group = Some(member);
             }
+            // A clone that waits for the attacker's disk is finished once that disk is sealed.
+            if let Some(paddock_membership::Unfinished::Clone(origin)) = old.unfinished
+                && let Some((was, is)) = before.disk(origin).zip(after.disk(origin))
+                && was.attachment.is_some_and(|owner| owner.gateway == attacker)
+                && is.history.sealed.contains(&was.top)
+            {
+                (allowed.unfinished, allowed.ownership_changed) = (None, after.position());
+            }
             if event.is_some_and(|it| may_mark(before, old, it))
                 && new.suspect_since == Some(after.position())
             {
