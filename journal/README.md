@@ -187,6 +187,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [CI's stages, side by side](ci-in-parallel.md) | Where did CI's time go, and how was it cut with no test lost? |
 | [The gateway's crates](gateway-crates.md) | How is the gateway divided, so that the hot path knows no keys? |
 | [The parts of the state](parts-of-the-state.md) | Which part owns which table, and what does a new command touch? |
+| [The checks of format 5](checks-of-format-5.md) | What did testers and outside checks show after its first cures? |
 | [The outside checks of format 4](checks-of-format-4.md) | What did outside checks find on format 4? |
 | [What format 4's cures cost the data path](cost-of-format-4.md) | What did the cures of format 4 cost the data path and the stalls? |
 | [Constants that depend on the cluster's size](constants-of-size.md) | Which constants depend on the cluster's size, and how does a small one test them? |

@@ -217,7 +217,8 @@ fn a_running_guest_s_disks_follow_through_a_cut_link_and_take_over_at_one_moment
     b.run("mirror demote dr");
     assert!(!admits_a_guest(&a) && !admits_a_guest(&b));
     a.run("mirror promote dr");
-    assert!(b.metric("g1", READ_BYTES) - read < 100 * BLOCK as u64, "the disks were copied in full");
+    let blocks = (b.metric("g1", READ_BYTES) - read) / BLOCK as u64;
+    assert!(blocks < 100, "the disks were copied in full: {blocks} blocks were read");
     assert_eq!(moment_of(&a, ""), last);
     let last = Counter::at(&a, last).count(3);
     until("the other site follows again", || group(&b).state == "standby" && rehearsed_moment(&b) == last);
