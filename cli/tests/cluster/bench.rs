@@ -172,6 +172,54 @@ fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history(
 }
 
 #[test]
+fn as_root_slow_drives_take_their_time_and_serve_a_reboot_and_a_rebuild() {
+    let line = "catch-up --drive-latency 2ms --trials reboot,rebuild --disks 2 --rate 200 --away 1s";
+    let results = bench(&Scratch::new(), line);
+
+    for trial in ["reboot", "rebuild"] {
+        assert!(figure(&results, trial, "copied") > 0.0, "{results}");
+        assert!(figure(&results, trial, "the busiest drive, of its limits") > 0.0, "{results}");
+        assert!(figure(&results, trial, "the guests' p99") >= 2.0, "{results}");
+    }
+}
+
+#[test]
+fn as_root_held_disks_read_back_after_a_wave_and_are_all_closed() {
+    let shape = "--nodes 5 --zones 5 --gateways 3 --disks 60 --open 50 --checked 4 --rate 100";
+    let results = bench(&Scratch::new(), &format!("open-disks {shape} --outage 1s --phases wave,close"));
+
+    let steps = results["steps"].as_array().unwrap();
+    let names = Vec::from_iter(steps.iter().map(|step| step["name"].as_str().unwrap()));
+    assert_eq!(names, ["begin", "stop", "crash", "return", "read-back", "close"]);
+    assert!(steps[0]["epochs"].as_u64() > Some(0) && steps[3]["epochs"].as_u64() > Some(0), "{results}");
+    assert!(steps[5]["milestone_seconds"][2].is_f64() && results["is_cut_short"] == false, "{results}");
+}
+
+#[test]
+fn guests_are_timed_from_the_rejoin_and_not_from_the_pause() {
+    let results = bench(&Scratch::new(), "rejoin --disks 8 --objects 2");
+
+    let wait = |name| figure(&results, "two nodes rejoin", name);
+    assert!(wait("longest stall") > wait("the same, counted from the rejoin") + 1.0, "{results}");
+}
+
+#[test]
+fn a_new_clone_s_first_read_is_timed_and_the_nodes_memory_is_noted() {
+    let results = bench(&Scratch::new(), "new-clone --disks 20 --watch 0s");
+
+    assert!(figure(&results, "the clone", "opening it, and its first read") > 0.0, "{results}");
+    assert!(figure(&results, "the clone", "the largest node at its peak") > 1.0, "{results}");
+}
+
+#[test]
+fn a_guest_beside_idle_tokens_is_timed_through_a_restart() {
+    let results = bench(&Scratch::new(), "idle-tokens --disks 2 --disk-size 1T --away 500ms");
+
+    assert!(figure(&results, "a node restarts", "longest stall at that host") > 0.0, "{results}");
+    assert!(results["load"]["reads"].as_u64() > Some(0), "{results}");
+}
+
+#[test]
 fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_up() {
     let scratch = Scratch::new();
     let (root, subnet) = (scratch.path(), rand::random::<u8>());
@@ -248,6 +296,12 @@ fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_
         "{calm}"
     );
     assert!(!root.join("h2").exists());
+}
+
+fn figure(results: &Value, section: &str, name: &str) -> f64 {
+    let mut figures = results["figures"].as_array().unwrap().iter();
+    let found = figures.find(|it| it["section"] == section && it["name"] == name);
+    found.and_then(|it| it["value"].as_f64()).unwrap_or_else(|| panic!("no {name:?} in {results}"))
 }
 
 fn bench(scratch: &Scratch, line: &str) -> Value {

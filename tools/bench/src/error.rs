@@ -36,6 +36,18 @@ pub(crate) enum Error {
     Load { phase: &'static str, report: Box<Report> },
     #[error("a client of the gateway has failed: {0}")]
     Transport(#[source] io::Error),
+    #[error("cannot hold {uri}: {source}")]
+    Held { uri: String, source: paddock_load::nbd::Error },
+    #[error("a process that holds disks open has failed")]
+    Holder,
+    #[error("cannot make slow drives: {0}\n  next:  run as root, or leave out --drive-latency")]
+    SlowDrives(#[source] io::Error),
+    #[error(
+        "too few zones have a node that is neither a grantor nor a voter\n  next:  give more --nodes or --zones"
+    )]
+    TooFewPlainNodes,
+    #[error("cannot set a thread's cores or priority: {0}")]
+    Scheduling(#[source] io::Error),
     #[error("cannot handle or send a signal: {0}")]
     Signal(#[source] io::Error),
     #[error("{source}\n  logs:  {}", .logs.display())]
@@ -44,6 +56,8 @@ pub(crate) enum Error {
     Admin(#[from] paddock_admin_types::Problem),
     #[error(transparent)]
     Request(#[from] paddock_load::nbd::Error),
+    #[error(transparent)]
+    Uri(#[from] paddock_load::nbd::UriError),
     #[error(transparent)]
     Start(#[from] paddock_load::StartError),
     #[error(transparent)]

@@ -34,13 +34,18 @@ pub(crate) fn sleep(span: Duration) -> Result<(), Error> {
     Err(Error::Interrupted)
 }
 
-pub(crate) fn until(what: &'static str, mut holds: impl FnMut() -> Result<bool, Error>) -> Result<(), Error> {
-    let deadline = Instant::now() + CLUSTER_TIMEOUT;
+pub(crate) fn until(what: &'static str, holds: impl FnMut() -> Result<bool, Error>) -> Result<(), Error> {
+    if within(CLUSTER_TIMEOUT, holds)? { Ok(()) } else { Err(Error::TimedOut(what)) }
+}
+
+/// Waits until the condition holds. Returns false if it still does not after `limit`.
+pub(crate) fn within(limit: Duration, mut holds: impl FnMut() -> Result<bool, Error>) -> Result<bool, Error> {
+    let deadline = Instant::now() + limit;
     while !holds()? {
         if Instant::now() > deadline {
-            return Err(Error::TimedOut(what));
+            return Ok(false);
         }
         sleep(POLL_INTERVAL)?;
     }
-    Ok(())
+    Ok(true)
 }

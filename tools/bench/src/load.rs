@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use paddock_load::{Area, Disks, Mix, Options, Pace, Uri, Workload, verify};
+use paddock_load::{Area, Disks, Load, Mix, Options, Pace, Report, Uri, Workload, verify};
 use paddock_units::parse_size;
 use serde::Serialize;
 
@@ -73,6 +73,17 @@ impl Guests {
             ..Options::default()
         }
     }
+}
+
+/// An open loop of so many operations a second.
+pub(crate) fn until_stopped(rate: u32, guests: &Guests) -> Workload {
+    let (pace, mix) = (Pace::PerSecond(rate.into()), guests.mix.clone());
+    Workload { pace, mix, duration: Duration::from_secs(1 << 30), seed: 1 }
+}
+
+/// Stops a load. If its guests are known to be stalled, the requests that they leave unanswered are no errors.
+pub(crate) fn conclude(load: Load<'_>, is_served: bool) -> Report {
+    if is_served { load.stop() } else { load.abandon() }
 }
 
 #[derive(Debug, Serialize)]

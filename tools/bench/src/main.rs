@@ -10,9 +10,12 @@ mod device;
 mod drives;
 mod error;
 mod failures;
+mod figures;
 mod fio;
+mod holders;
 mod hosts;
 mod interrupt;
+mod limits;
 mod load;
 mod maintenance;
 mod mirror;
@@ -20,15 +23,19 @@ mod month;
 mod native;
 mod neighbours;
 mod night;
+mod open_disks;
 mod plot;
 mod recovery;
 mod restarts;
+mod slow_drives;
 mod snapshots;
 mod suite;
 mod system;
+mod threads;
 mod trace;
 mod transports;
 mod voters;
+mod waits;
 mod wave;
 
 use std::fmt::Display;
@@ -80,8 +87,15 @@ enum Benchmark {
     Voters(voters::Args),
     Month(month::Args),
     Objects(month::objects::Args),
+    OpenDisks(open_disks::Args),
+    CatchUp(limits::catch_up::Args),
+    Rejoin(limits::rejoin::Args),
+    NewClone(limits::new_clone::Args),
+    IdleTokens(limits::idle_tokens::Args),
     Host(hosts::Args),
     Summary(hosts::summary::Args),
+    #[command(hide = true)]
+    Hold(holders::child::Args),
 }
 
 /// The results of one benchmark. They display as a summary, and serialise in full.
@@ -135,8 +149,14 @@ impl Cli {
             Benchmark::Voters(args) => self.publish(&voters::run(args)?),
             Benchmark::Month(args) => self.publish(&month::run(args)?),
             Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
+            Benchmark::OpenDisks(args) => self.publish(&open_disks::run(args)?),
+            Benchmark::CatchUp(args) => self.publish(&limits::catch_up::run(args)?),
+            Benchmark::Rejoin(args) => self.publish(&limits::rejoin::run(args)?),
+            Benchmark::NewClone(args) => self.publish(&limits::new_clone::run(args)?),
+            Benchmark::IdleTokens(args) => self.publish(&limits::idle_tokens::run(args)?),
             Benchmark::Host(args) => hosts::run(args),
             Benchmark::Summary(args) => self.publish(&hosts::summary::run(args)?),
+            Benchmark::Hold(args) => holders::child::run(args),
         }
     }
 
@@ -191,6 +211,11 @@ fn spread(values: impl Iterator<Item = f64>, decimals: usize) -> String {
     values.sort_by(f64::total_cmp);
     let (median, least, most) = (values[values.len() / 2], values[0], values[values.len() - 1]);
     format!("{median:.decimals$} ({least:.decimals$}-{most:.decimals$})")
+}
+
+fn median_and_max(mut values: Vec<f64>) -> (f64, f64) {
+    values.sort_by(f64::total_cmp);
+    (values.get(values.len() / 2).copied().unwrap_or(0.0), values.last().copied().unwrap_or(0.0))
 }
 
 fn cores() -> usize {

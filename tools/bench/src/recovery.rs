@@ -8,16 +8,15 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
-use paddock_dev::{Cluster, Fault, Lifetime, Options};
+use paddock_dev::{Cluster, Fault, Options};
 use paddock_load::units::milliseconds;
 use paddock_load::{Area, Disks, Load, Mix, Pace, Uri, Workload};
 use paddock_units::parse_size;
 use serde::Serialize;
 
-use crate::system::{BLOCK_BYTES, Environment, OBJECT_BYTES, disk_name, in_parallel, process, scrape};
+use crate::system::{BLOCK_BYTES, Environment, MIB, OBJECT_BYTES, disk_name, in_parallel, process, scrape};
 use crate::{Error, Findings, interrupt, spread, trace};
 
-const MIB: f64 = (1 << 20) as f64;
 /// A disk of this size has an object in each of its slots.
 const DISK_BYTES: u64 = 16 * OBJECT_BYTES;
 const GUESTS: usize = 16;
@@ -117,7 +116,7 @@ impl Args {
     fn measure(&self, dir: &Path, loss: Loss, rate: u32) -> Result<Run, Error> {
         let (nodes, grace) = (self.nodes.into(), Options::default().lease);
         let options = Options { grace, ..self.environment.options(nodes, nodes, 2) };
-        let cluster = Cluster::up(dir, &self.environment.program()?, &options, Lifetime::Handle)?;
+        let cluster = self.environment.cluster_up(dir, &options)?;
         let count = (self.data * u64::from(self.nodes)).div_ceil(3 * DISK_BYTES);
         let mut uris = self.create_disks(&cluster, GUESTS + usize::try_from(count).unwrap_or(0))?;
         let (mut stored, mut guests) = (Disks::blank(uris.split_off(GUESTS)), Disks::blank(uris));

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{LabelChange, NodeChange};
@@ -13,7 +12,7 @@ use serde::Serialize;
 use crate::load::Guests;
 use crate::plot::Panel;
 use crate::system::{
-    Action, Environment, Member, OBJECT_BYTES, Paddock, Replicated, Role, Shape, System, disk_name, process,
+    Environment, Member, OBJECT_BYTES, Paddock, Replicated, Role, Shape, System, disk_name, process,
 };
 use crate::trace::{self, Recorder, Trace, WARM_UP};
 use crate::{Error, Findings, interrupt};
@@ -175,14 +174,10 @@ impl Plan {
             recorder.annotate("they return");
             return Ok(());
         }
-        let addresses = paddock.members()?.into_iter().map(|it| it.address);
-        let outside: Vec<Ipv4Addr> = addresses.filter(|it| !inside.contains(it)).collect();
-        let silence = Partition::between(&inside, &outside)?;
-        paddock.cluster().power_off(&Vec::from_iter(victims.iter().map(|it| &it.name)))?;
+        let dead = paddock.kill_silently(victims)?;
         interrupt::sleep(self.away)?;
         recorder.annotate("they return");
-        drop(silence);
-        paddock.apply(Action::Start, victims)
+        paddock.revive(dead)
     }
 }
 

@@ -1,10 +1,11 @@
 //! Starting, stopping and breaking the processes of a cluster.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::{AdminConfig, Client};
@@ -17,7 +18,7 @@ use crate::error::cannot;
 use crate::loop_device::LoopDevice;
 use crate::process::{ProcessTable, Run};
 use crate::subnet::{Subnet, SubnetLock};
-use crate::{Error, Manifest, Node, Options, Process, provision};
+use crate::{Drive, Error, Manifest, Node, Options, Process, provision};
 
 /// After this long, a process that was asked to stop is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -34,6 +35,16 @@ pub struct Cluster {
     subnet_lock: Option<SubnetLock>,
     /// With [`Lifetime::Handle`], the kernel removes these loop devices however this process ends.
     held_devices: Mutex<BTreeMap<PathBuf, File>>,
+    mounts: Option<Arc<dyn DriveMounts>>,
+}
+
+/// Mounts something over the files of a cluster's drives, as a benchmark does to make them slow.
+pub trait DriveMounts: Debug + Send + Sync {
+    /// Called before each start of the drive's node. The file may be missing, or mounted already.
+    fn mount(&self, drive: &Drive) -> io::Result<()>;
+
+    /// Called before the file is removed.
+    fn unmount(&self, drive: &Drive);
 }
 
 /// How long a cluster's processes live.
@@ -66,10 +77,21 @@ impl Cluster {
         options: &Options,
         lifetime: Lifetime,
     ) -> Result<Self, Error> {
-        let (dir, program) = (dir.as_ref(), program.as_ref());
+        Self::launch_on(dir.as_ref(), program.as_ref(), options, lifetime, None)
+    }
+
+    /// As [`launch`](Self::launch), with mounts over the drives of every node that this handle starts.
+    pub fn launch_on(
+        dir: &Path,
+        program: &Path,
+        options: &Options,
+        lifetime: Lifetime,
+        mounts: Option<Arc<dyn DriveMounts>>,
+    ) -> Result<Self, Error> {
         fs::create_dir_all(dir).map_err(cannot("create", dir))?;
         let program = program.canonicalize().map_err(cannot("find", program))?;
         let mut cluster = Self::new(dir.canonicalize().map_err(cannot("find", dir))?, lifetime);
+        cluster.mounts = mounts;
 
         let lock = cluster.lock()?;
         let mut manifest = match cluster.manifest() {
@@ -106,7 +128,7 @@ impl Cluster {
     }
 
     fn new(dir: PathBuf, lifetime: Lifetime) -> Self {
-        Self { dir, lifetime, subnet_lock: None, held_devices: Mutex::default() }
+        Self { dir, lifetime, subnet_lock: None, held_devices: Mutex::default(), mounts: None }
     }
 
     /// Absolute, and without symbolic links.
@@ -164,6 +186,7 @@ impl Cluster {
         let launch = |manifest: &mut Manifest| {
             let running = self.runs(manifest, names)?;
             self.attach_devices(manifest, names)?;
+            self.mount_drives(manifest, names)?;
             for process in
                 manifest.processes_mut().filter(|process| process.pid.is_none() && is_named(process, names))
             {
@@ -264,6 +287,9 @@ impl Cluster {
         let nodes = names.iter().map(|name| node(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
         self.kill(names)?;
         for node in nodes {
+            if let Some(mounts) = &self.mounts {
+                node.drives.iter().for_each(|drive| mounts.unmount(drive));
+            }
             empty_folder(&node.data).map_err(cannot("empty", &node.data))?;
             if manifest.options.on_loop_devices {
                 (1..=manifest.options.drives.get())
@@ -313,6 +339,15 @@ impl Cluster {
                     self.held_devices().insert(device.clone(), LoopDevice::hold(&device)?);
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn mount_drives(&self, manifest: &Manifest, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let Some(mounts) = &self.mounts else { return Ok(()) };
+        let nodes = manifest.nodes.iter().filter(|node| is_named(&node.process, names));
+        for drive in nodes.filter_map(Node::configured_drives).flatten() {
+            mounts.mount(&drive).map_err(cannot("mount", &drive.path))?;
         }
         Ok(())
     }
@@ -408,7 +443,7 @@ fn await_exits(mut runs: Vec<Run>, timeout: Duration) -> Vec<Run> {
 }
 
 /// The folder itself stays: it may be a mount point.
-fn empty_folder(folder: &Path) -> std::io::Result<()> {
+fn empty_folder(folder: &Path) -> io::Result<()> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         entries => entries?,

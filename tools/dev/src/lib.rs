@@ -24,7 +24,7 @@ mod provision;
 mod readiness;
 mod subnet;
 
-pub use cluster::{Cluster, Lifetime};
+pub use cluster::{Cluster, DriveMounts, Lifetime};
 pub use error::Error;
 pub use limp::Limp;
 pub use manifest::{Drive, Gateway, Manifest, Node, Process};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-/// The processes are paused for nine tenths of every period until this is dropped.
+/// The processes are paused again and again until this is dropped.
 #[derive(Debug)]
 pub struct Limp {
     stop: Sender<()>,
@@ -18,7 +18,16 @@ pub struct Limp {
 }
 
 impl Limp {
+    /// Pauses them for nine tenths of every period.
     pub fn start(pids: impl IntoIterator<Item = i32>, period: Duration) -> io::Result<Self> {
+        Self::with_turns(pids, period * 9 / 10, period / 10)
+    }
+
+    pub fn with_turns(
+        pids: impl IntoIterator<Item = i32>,
+        paused: Duration,
+        running: Duration,
+    ) -> io::Result<Self> {
         let open = |pid| {
             Ok(pidfd_open(Pid::from_raw(pid).ok_or(io::ErrorKind::InvalidInput)?, PidfdFlags::empty())?)
         };
@@ -32,9 +41,9 @@ impl Limp {
                 }
             };
             let lasts = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
-            for (signal, tenths) in [(Signal::STOP, 9), (Signal::CONT, 1)].into_iter().cycle() {
+            for (signal, span) in [(Signal::STOP, paused), (Signal::CONT, running)].into_iter().cycle() {
                 send(signal);
-                if !lasts(period * tenths / 10) {
+                if !lasts(span) {
                     send(Signal::CONT);
                     return;
                 }

@@ -28,7 +28,7 @@ mod violation;
 mod worker;
 mod workload;
 
-pub use load::{Disks, Load};
+pub use load::{Disks, Load, allow_many_sockets};
 pub use paddock_nbd_client::{self as nbd, Client, Uri};
 pub use report::{Failure, Latencies, Report, Written};
 pub use start::{Options, StartError};

@@ -160,7 +160,7 @@ fn open_all(plans: &mut [WorkerPlan]) -> Result<(), StartError> {
 }
 
 /// The usual soft limit of 1,024 files is too low for thousands of disks.
-fn allow_many_sockets() {
+pub fn allow_many_sockets() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     // If this fails, opening the first disk beyond the limit reports the error.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -221,6 +221,15 @@ impl Load<'_> {
     pub fn stop(self) -> Report {
         self.wind_down();
         self.finish()
+    }
+
+    /// Closes the disks at once. Returns what was seen before, so the operations that still waited are no errors.
+    pub fn abandon(self) -> Report {
+        let report = self.report();
+        for shared in &self.shared {
+            shared.is_abandoned.store(true, Ordering::Relaxed);
+        }
+        report
     }
 
     /// Waits for the load to end by itself.

@@ -41,6 +41,8 @@ pub(crate) struct Worker {
 pub(crate) struct Shared {
     stats: Mutex<WorkerStats>,
     pub(crate) stop: AtomicBool,
+    /// A stop does not wait for what is due.
+    pub(crate) is_abandoned: AtomicBool,
 }
 
 impl Shared {
@@ -130,7 +132,10 @@ impl Worker {
             Pace::Peak => self.run_closed_loop(schedule, lockstep, end),
         }
         let deadline = Instant::now() + self.options.timeout;
-        while !self.disks.iter().all(Disk::is_idle) && Instant::now() < deadline {
+        while !self.disks.iter().all(Disk::is_idle)
+            && Instant::now() < deadline
+            && !self.shared.is_abandoned.load(Ordering::Relaxed)
+        {
             self.poll_until_timers(Some(deadline));
         }
     }

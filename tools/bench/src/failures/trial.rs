@@ -1,12 +1,11 @@
 //! The pairs of faults.
 
-use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Node, Status};
 use paddock_dev::Partition;
 
-use crate::system::{Action, Member, Paddock, Replicated, Role, System};
+use crate::system::{Action, Member, Paddock, Replicated, Role, System, addresses, names};
 use crate::trace::Recorder;
 use crate::{Error, interrupt};
 
@@ -39,12 +38,6 @@ pub(super) enum Trial {
     Blackout,
 }
 
-/// Hosts that have lost power. As on a real network, they have reset no connection.
-struct Dead<'a> {
-    nodes: &'a [Member],
-    silence: Partition,
-}
-
 struct Stage<'a> {
     paddock: &'a Paddock,
     members: Vec<Member>,
@@ -71,7 +64,7 @@ impl Trial {
             Self::Flap => {
                 for node in [first, second].into_iter().cycle().take(FLAPS) {
                     recorder.annotate("a link fails");
-                    let cut = Partition::between(&addresses(node), &stage.addresses_but(node))?;
+                    let cut = paddock.cut_off(node)?;
                     interrupt::sleep(away)?;
                     drop(cut);
                     interrupt::sleep(BETWEEN_FLAPS)?;
@@ -79,7 +72,8 @@ impl Trial {
             }
             Self::Loss => {
                 recorder.annotate("the loss begins");
-                let _loss = Partition::lossy(&addresses(second), &stage.addresses_but(second), LOST_PERCENT)?;
+                let _loss =
+                    Partition::lossy(&addresses(second), &paddock.addresses_but(second)?, LOST_PERCENT)?;
                 interrupt::sleep(away / 4)?;
                 recorder.annotate("a host stops");
                 paddock.apply(Action::Stop, first)?;
@@ -108,17 +102,17 @@ impl Stage<'_> {
         };
         recorder.annotate("the first death");
         let began = Instant::now();
-        let first = self.kill(first)?;
+        let first = self.paddock.kill_silently(first)?;
         interrupt::until("stand-ins cover the hosts", || {
             Ok(client.nodes().is_ok_and(is_covered) || began.elapsed() > LONGEST_WAIT_FOR_COVER)
         })?;
         let cover = began.elapsed();
         recorder.annotate("the second death");
-        let second = self.kill(second)?;
+        let second = self.paddock.kill_silently(second)?;
         interrupt::sleep(away)?;
         recorder.annotate("they start");
-        self.revive(first)?;
-        self.revive(second).map(|()| cover)
+        self.paddock.revive(first)?;
+        self.paddock.revive(second).map(|()| cover)
     }
 
     fn die_in_wave(
@@ -135,14 +129,14 @@ impl Stage<'_> {
         self.paddock.apply(Action::Stop, wave)?;
         interrupt::sleep(away / 2)?;
         recorder.annotate("a host dies");
-        let dead = self.kill(victim)?;
+        let dead = self.paddock.kill_silently(victim)?;
         interrupt::sleep(away)?;
         recorder.annotate("the zone starts");
         self.paddock.apply(Action::Start, wave)?;
         self.paddock.await_catch_up(wave)?;
         self.paddock.run(&format!("maintenance end {list}"))?;
         recorder.annotate("the host starts");
-        self.revive(dead)
+        self.paddock.revive(dead)
     }
 
     fn black_out(
@@ -155,7 +149,7 @@ impl Stage<'_> {
         // They are of one zone, so that every disk keeps two copies.
         let nodes = self.members.iter().filter(|it| matches!(it.role, Role::Node { .. })).count();
         let dead = &zone[zone.len().saturating_sub(nodes.div_ceil(100))..];
-        let _silence = Partition::between(&addresses(dead), &self.addresses_but(dead))?;
+        let _silence = self.paddock.cut_off(dead)?;
         recorder.annotate("the power fails");
         self.paddock.cluster().power_off(&names(&self.members))?;
         interrupt::sleep(DARK)?;
@@ -174,31 +168,7 @@ impl Stage<'_> {
         self.paddock.run("recovery grace 10s").map(|()| served)
     }
 
-    fn kill<'a>(&self, nodes: &'a [Member]) -> Result<Dead<'a>, Error> {
-        let silence = Partition::between(&addresses(nodes), &self.addresses_but(nodes))?;
-        self.paddock.cluster().power_off(&names(nodes))?;
-        Ok(Dead { nodes, silence })
-    }
-
-    fn revive(&self, Dead { nodes, silence }: Dead<'_>) -> Result<(), Error> {
-        drop(silence);
-        self.paddock.apply(Action::Start, nodes)
-    }
-
     fn zone(&self, name: &str) -> Vec<Member> {
         self.members.iter().filter(|it| it.role == Role::Node { zone: name.into() }).cloned().collect()
     }
-
-    fn addresses_but(&self, nodes: &[Member]) -> Vec<Ipv4Addr> {
-        let others = self.members.iter().filter(|it| nodes.iter().all(|node| node.name != it.name));
-        others.map(|it| it.address).collect()
-    }
-}
-
-fn addresses(members: &[Member]) -> Vec<Ipv4Addr> {
-    members.iter().map(|it| it.address).collect()
-}
-
-fn names(members: &[Member]) -> Vec<&str> {
-    members.iter().map(|it| it.name.as_str()).collect()
 }

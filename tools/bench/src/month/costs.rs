@@ -7,11 +7,10 @@ use paddock_admin_types::NewDisk;
 use paddock_dev::Process;
 use paddock_load::Disks;
 
-use super::Plan;
-use super::results::{MIB, Results};
 use super::testbed::Testbed;
-use crate::system::{Environment, LARGE_DISK_BYTES, disk_name, process};
-use crate::{Error, interrupt, trace};
+use super::{Plan, Results};
+use crate::system::{Environment, LARGE_DISK_BYTES, MIB, disk_name, process};
+use crate::{Error, interrupt, median_and_max, trace};
 
 const SCREEN_LINES: usize = 24;
 /// A wait before costs at rest are measured. By its end the balancer has been through all slots, and the logs
@@ -106,9 +105,4 @@ pub(super) fn rest(testbed: &Testbed, section: &'static str, results: &mut Resul
     results.note("CPU of the busiest learner", most, "%", Some(1.0));
     results.note("CPU of the busiest voter", median_and_max(of_voters).1, "%", Some(5.0));
     Ok(())
-}
-
-fn median_and_max(mut values: Vec<f64>) -> (f64, f64) {
-    values.sort_by(f64::total_cmp);
-    (values.get(values.len() / 2).copied().unwrap_or(0.0), values.last().copied().unwrap_or(0.0))
 }

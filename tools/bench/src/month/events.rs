@@ -11,11 +11,10 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::costs;
-use super::results::{MIB, Results};
 use super::testbed::Testbed;
-use super::threads::ThreadTimes;
-use crate::system::{disk_name, gauge, in_parallel};
+use super::{Results, costs};
+use crate::system::{MIB, disk_name, gauge, in_parallel};
+use crate::threads::ThreadTimes;
 use crate::{Error, interrupt};
 
 /// A disk has stalled when an operation has waited this long.
@@ -66,12 +65,19 @@ impl<'a> EventRunner<'a> {
         let times = self.thread_times()?;
         interrupt::sleep(self.testbed.plan.outage)?;
         self.note_latencies(true);
-        self.thread_times()?.note_since(&times, self.results);
+        self.note_thread_times(&times)?;
         Ok(())
     }
 
     fn thread_times(&self) -> Result<ThreadTimes, Error> {
         Ok(ThreadTimes::of(&self.testbed.cluster.manifest()?))
+    }
+
+    fn note_thread_times(&mut self, before: &ThreadTimes) -> Result<(), Error> {
+        for (kind, time) in self.thread_times()?.sums_since(before) {
+            self.results.seconds(kind.into(), time, None);
+        }
+        Ok(())
     }
 
     pub(super) fn perform(&mut self, event: Event) -> Result<(), Error> {
@@ -93,7 +99,7 @@ impl<'a> EventRunner<'a> {
         }?;
         self.await_no_stalls()?;
         self.note_latencies(matches!(event, Event::Wave | Event::Joins | Event::Crash));
-        self.thread_times()?.note_since(&times, self.results);
+        self.note_thread_times(&times)?;
         let after = self.load.report();
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
         self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));

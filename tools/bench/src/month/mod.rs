@@ -5,19 +5,18 @@
 mod costs;
 mod events;
 pub(crate) mod objects;
-mod results;
 mod testbed;
-mod threads;
 
+use std::fmt;
 use std::time::Duration;
 
-use paddock_load::{Area, Disks, Mix, Options, Pace, Workload};
+use paddock_load::{Area, Disks, Mix, Options, Pace, Report, Workload};
 use paddock_units::parse_size;
 use serde::Serialize;
 
 use self::events::{Event, EventRunner};
-pub(crate) use self::results::Results;
 use self::testbed::Testbed;
+use crate::figures::Figures;
 use crate::system::{Environment, OBJECT_BYTES};
 use crate::{Error, cores, interrupt};
 
@@ -78,7 +77,7 @@ pub(crate) struct Args {
 
 /// The size of everything. The goals are stated for 600 nodes.
 #[derive(Clone, Copy, Debug, Serialize)]
-struct Plan {
+pub(crate) struct Plan {
     nodes: usize,
     zones: usize,
     gateways: usize,
@@ -91,6 +90,28 @@ struct Plan {
     outage: Duration,
     seed: u64,
     guests_first: bool,
+}
+
+type Results = Figures<Plan>;
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { nodes, zones, disks, loaded_disks, rate, .. } = self;
+        write!(
+            f,
+            "{nodes} nodes in {zones} zones, {disks} disks, {rate} operations a second on {loaded_disks}"
+        )
+    }
+}
+
+impl Results {
+    fn conclude(&mut self, load: Report, stored_bytes: u64) {
+        self.begin("in all");
+        self.note("operations checked", load.operations() as f64, "", None);
+        self.note("errors and wrong answers", (load.errors + load.violation_count()) as f64, "", Some(0.0));
+        self.note("space taken", stored_bytes as f64 / 1e9, "GB", Some(40.0));
+        self.load = load;
+    }
 }
 
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 use paddock_admin_types::NewDisk;
 use paddock_load::{Disks, Mix, Pace, Workload};
 
-use super::Plan;
-use super::results::{MIB, Results};
 use super::testbed::Testbed;
+use super::{Plan, Results};
 use crate::system::{
-    Environment, LARGE_DISK_BYTES, OBJECT_BYTES, disk_name, in_parallel, process, zero_large_disk,
+    Environment, LARGE_DISK_BYTES, MIB, OBJECT_BYTES, disk_name, in_parallel, process, zero_large_disk,
 };
 use crate::{Error, interrupt, trace};
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::Status;
-use paddock_dev::{Cluster, Lifetime, Process};
+use paddock_dev::{Cluster, Process};
 use paddock_load::Uri;
 use rustix::io::Errno;
 use rustix::process::{Pid, setpriority_process};
@@ -35,7 +35,7 @@ impl Testbed {
     pub(super) fn up(dir: &Path, environment: &Environment, plan: Plan) -> Result<Self, Error> {
         let Plan { nodes, zones, gateways, .. } = plan;
         let (program, options) = (environment.program()?, environment.options(nodes, zones, gateways));
-        let cluster = Cluster::up(dir, &program, &options, Lifetime::Handle)?;
+        let cluster = environment.cluster_up(dir, &options)?;
         Ok(Self { admin: cluster.client()?, cluster, plan, program })
     }
 

@@ -5,6 +5,7 @@ mod floor;
 mod loop_device;
 mod paddock;
 pub(crate) mod process;
+mod silence;
 mod vitastor;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +13,10 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_dev::Options;
+use paddock_dev::{Cluster, DriveMounts, Lifetime, Options};
 use paddock_load::{Client, Uri};
 use serde::Serialize;
 
@@ -22,10 +24,13 @@ pub(crate) use self::ceph::Ceph;
 pub(crate) use self::floor::Floor;
 pub(crate) use self::loop_device::WriteThrough;
 pub(crate) use self::paddock::{Paddock, gauge, scrape};
+pub(crate) use self::silence::{Dead, addresses, names};
 pub(crate) use self::vitastor::Vitastor;
 use crate::error::{Error, cannot};
 use crate::interrupt;
+use crate::slow_drives::{self, SlowDrives};
 
+pub(crate) const MIB: f64 = (1 << 20) as f64;
 pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
 pub(crate) const OBJECT_BYTES: u64 = 4 << 20;
 /// A typical disk of 50 GB, for the benchmarks that create very many and write little to each.
@@ -125,6 +130,8 @@ pub(crate) struct Environment {
     #[arg(long = "loop")]
     pub(crate) on_loop_devices: bool,
     #[command(flatten)]
+    pub(crate) slow_drives: slow_drives::Args,
+    #[command(flatten)]
     program: Program,
 }
 
@@ -180,6 +187,19 @@ impl Environment {
     pub(crate) fn options(&self, nodes: usize, zones: usize, gateways: usize) -> Options {
         let Self { drives, capacity_bytes, on_loop_devices, .. } = *self;
         Options { nodes, zones, gateways, drives, capacity_bytes, on_loop_devices, ..Options::default() }
+    }
+
+    /// Founds a cluster with this build's files, and returns once it serves.
+    pub(crate) fn cluster_up(&self, dir: &Path, options: &Options) -> Result<Cluster, Error> {
+        let (cluster, _) = self.launch(dir, options)?;
+        cluster.await_service()?;
+        Ok(cluster)
+    }
+
+    fn launch(&self, dir: &Path, options: &Options) -> Result<(Cluster, Option<Arc<SlowDrives>>), Error> {
+        let drives = self.slow_drives.speed().map(SlowDrives::new).transpose()?.map(Arc::new);
+        let mounts = drives.clone().map(|drives| drives as Arc<dyn DriveMounts>);
+        Ok((Cluster::launch_on(dir, &self.program()?, options, Lifetime::Handle, mounts)?, drives))
     }
 
     pub(crate) fn program(&self) -> Result<PathBuf, Error> {

@@ -7,9 +7,11 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
 
-use paddock_admin_types::{Node, NodeState};
-use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_admin_types::{NewDisk, Node, NodeState};
+use paddock_dev::{Cluster, Options, Process};
 use paddock_load::Uri;
 use serde::Deserialize;
 
@@ -21,6 +23,7 @@ use super::{
 use crate::error::cannot;
 use crate::fio::Disks;
 use crate::native::Address;
+use crate::slow_drives::SlowDrives;
 use crate::{Error, interrupt};
 
 /// Objects this far apart share a slot, within each [`STRIPE_SET_BYTES`] of a disk.
@@ -33,6 +36,7 @@ pub(crate) struct Paddock {
     shape: Shape,
     /// Only for a build whose development clusters have no loop devices of their own.
     devices: Vec<LoopDevice>,
+    pub(crate) slow_drives: Option<Arc<SlowDrives>>,
 }
 
 #[derive(Deserialize)]
@@ -63,20 +67,22 @@ impl Paddock {
         let Shape { nodes, zones, gateways, .. } = shape;
         let (program, options) = (environment.program()?, environment.options(nodes, zones, gateways));
         if program != Program::sibling()? {
-            return Self::up_another_build(dir, program, shape, &options);
+            return Self::up_another_build(dir, environment, shape, &options);
         }
-        let cluster = Cluster::up(dir, &program, &options, Lifetime::Handle)?;
-        Ok(Self { cluster, program, shape, devices: Vec::new() })
+        let (cluster, slow_drives) = environment.launch(dir, &options)?;
+        cluster.await_service()?;
+        Ok(Self { cluster, program, shape, devices: Vec::new(), slow_drives })
     }
 
     /// Another build may understand neither this build's files nor its API. So that build founds the cluster
     /// itself, and its own `paddock wait` says when the cluster serves.
     fn up_another_build(
         dir: &Path,
-        program: PathBuf,
+        environment: &Environment,
         shape: Shape,
         options: &Options,
     ) -> Result<Self, Error> {
+        let program = environment.program()?;
         let Options { nodes, zones, gateways, drives, capacity_bytes, on_loop_devices, .. } = options;
         // An earlier build may not know these options.
         let drives = if drives.get() > 1 { format!(" --drives {drives}") } else { String::new() };
@@ -90,8 +96,8 @@ impl Paddock {
         ));
         // Detached processes would be scheduled differently, and outlive an interrupted benchmark.
         founded.and(dev("dev down"))?;
-        let cluster = Cluster::launch(dir, &program, options, Lifetime::Handle)?;
-        let mut paddock = Self { cluster, program, shape, devices: Vec::new() };
+        let (cluster, slow_drives) = environment.launch(dir, options)?;
+        let mut paddock = Self { cluster, program, shape, devices: Vec::new(), slow_drives };
         paddock.settle()?;
         if *on_loop_devices && !knows_loops {
             paddock.move_to_loop_devices(*capacity_bytes)?;
@@ -145,6 +151,16 @@ impl Paddock {
             .zip(names)
             .map(|(gateway, name)| Uri::unix(&gateway.socket, name))
             .collect())
+    }
+
+    /// For more disks than a command each would create in good time.
+    pub(crate) fn create_in_batches(&self, numbers: Range<usize>, bytes: u64) -> Result<(), Error> {
+        let disks = Vec::from_iter(numbers.map(|number| NewDisk::new(disk_name(number), bytes)));
+        Ok(self.admin()?.create_disks(&disks)?)
+    }
+
+    pub(crate) fn gateway_sockets(&self) -> Result<Vec<PathBuf>, Error> {
+        Ok(self.cluster.manifest()?.gateways.into_iter().map(|gateway| gateway.socket).collect())
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
@@ -258,6 +274,17 @@ impl Paddock {
 
     pub(crate) fn await_catch_up(&self, nodes: &[Member]) -> Result<(), Error> {
         self.await_state("the nodes have caught up", nodes, &[NodeState::Up])
+    }
+
+    /// Returns false after `limit`. Unlike [`Replicated::settle`] it waits for no heartbeats, so it can time a recovery, but
+    /// the cluster must have noticed the fault.
+    pub(crate) fn await_three_copies(&self, limit: Duration) -> Result<bool, Error> {
+        let client = self.cluster.client()?;
+        // A status adds an entry to the log, so it is not asked for until the nodes are up.
+        let are_up =
+            || client.nodes_as_last_known().is_ok_and(|all| all.iter().all(|it| it.state == NodeState::Up));
+        let is_whole = || client.status().is_ok_and(|it| it.slots.degraded + it.slots.moving == 0);
+        interrupt::within(limit, || Ok(are_up() && is_whole()))
     }
 
     fn await_state(&self, what: &'static str, nodes: &[Member], states: &[NodeState]) -> Result<(), Error> {
