@@ -15,7 +15,20 @@ Each night the runner checked only the number and length of a chain's objects. A
 
 These figures are computed, and only the last option was built. A first sketch read every seventh object, by the diff's place in its chain. A policy of 15 minutes would then have read each disk 14 times a day, so the share goes by time.
 
-What remains cannot be cured: an object can rot just after it was read, and only the next reading shows that. `read_back_every` sets the price.
+An object can still rot just after it was read, and only the next reading shows that. We took that for a proof that the loss cannot be cured. A review pointed out that the proof assumes that each byte is stored once.
+
+### Parity
+
+Each 16 objects of a point now have [one of parity](../../runtime/backup/src/parity.rs), and the receipt holds the manifest a second time. Every reader rebuilds an object that it cannot read, and writes it back.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What is summed | The plain data. A sum of 16 objects that compress well does not compress, so it could add far more than 6%. | The stored bytes. A rebuilt object is the same object, and its own authentication catches a wrong one. |
+| Where it lies | Beside the data, with a new version of the manifest. Release 0.4.0 counts a folder's objects, and would mark the point as damaged. | In a folder of its own, so that release still reads new points. |
+| Mirrors | | They have none, since the source sends a damaged point again. |
+
+It costs a sixteenth more space and upload, rounded up to whole objects, so a diff of one object doubles. A read that fails is followed by one of the parity, so a restore from a store that has gone gives up after twice the time.
+Tests: `the_loss_of_any_one_object_costs_no_point_and_is_mended`, and `any_one_object_of_each_set_may_rot_or_go_and_is_put_back_but_two_give_no_data`.
 
 ## A deleted manifest hid its point
 

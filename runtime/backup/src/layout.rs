@@ -6,9 +6,10 @@
 //! | `_clusters/CLUSTER` | the cluster's anchor, the day, and digests of its voters' addresses. They [keep a copy out](crate::original). |
 //! | `_newest/CLUSTER/DISK` | the name of the disk's newest manifest, if it is there at all. It gives an old listing away. |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
-//! | the same, and `.receipt` | nothing. It is written next, so that a lost manifest does not hide its point. |
+//! | the same, and `.receipt` | the manifest again, or from release 0.4.0 nothing. So a lost manifest neither hides its point nor costs it. |
 //! | `_points/CLUSTER/DISK/MARK.POINT.NONCE` | nothing. It is a [`Mark`]. |
 //! | `_data/CLUSTER/DISK/CHAIN/POINT/NUMBER` | a part of the point's full backup or diff |
+//! | `_data/CLUSTER/DISK/CHAIN/POINT/parity/NUMBER` | the [parity](crate::parity) of 16 such parts |
 //!
 //! `DISK` is the disk's id, and `NAME` and `GROUP` are digests. So one listing finds a point and its ancestors, and a
 //! manifest that cannot be read is still known to be the newest of its disk. No disk's name begins with `_`, so the
@@ -22,6 +23,7 @@ use paddock_diff::{Checksum, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::{MAX_OBJECT_BYTES, Stream};
+use crate::store::is_unknown;
 use crate::{Backups, Result, damaged};
 
 pub(crate) const SIGNS: &str = "_store";
@@ -97,6 +99,8 @@ pub(crate) struct Manifest {
     /// As the header of the point's backup says, from which a restored disk gets the mark.
     #[serde(default)]
     pub(crate) may_have_lost_data: bool,
+    #[serde(default)]
+    pub(crate) has_parity: bool,
 }
 
 /// The disks that were taken at one moment.
@@ -108,6 +112,13 @@ pub(crate) struct Group {
     /// The names of the disks that had the group's label too, and that nothing was to store with it.
     #[serde(default)]
     pub(crate) left_out: Vec<String>,
+}
+
+impl Manifest {
+    pub(crate) fn stream_in(&self, folder: String) -> Stream {
+        let Self { objects, object_bytes, has_parity, .. } = *self;
+        Stream { folder, object_bytes, objects, has_parity }
+    }
 }
 
 impl Group {
@@ -171,8 +182,7 @@ impl Source {
     }
 
     pub(crate) fn stream_of(&self, point: &Point, manifest: &Manifest) -> Stream {
-        let Manifest { objects, object_bytes, .. } = *manifest;
-        Stream { folder: self.data_of(point.chain, point.id), object_bytes, objects }
+        manifest.stream_in(self.data_of(point.chain, point.id))
     }
 }
 
@@ -246,7 +256,23 @@ impl Backups<'_> {
 
     pub(crate) fn put_manifest(&self, source: &Source, point: &Point, manifest: &Manifest) -> Result<()> {
         let text = serde_json::to_vec(manifest).expect("it is plain data");
-        self.put_sealed(&source.manifest_of(point), &text, MAX_MANIFEST_BYTES)
+        self.put_sealed(&source.manifest_of(point), &text, MAX_MANIFEST_BYTES)?;
+        self.put_sealed(&source.receipt_of(point), &text, MAX_MANIFEST_BYTES)
+    }
+
+    /// Writes either copy of a point's manifest anew from the other, unless it is whole.
+    pub(crate) fn mend_manifest(&self, source: &Source, point: &Point, manifest: &Manifest) -> Result<()> {
+        let names = [source.manifest_of(point), source.receipt_of(point)];
+        // Release 0.4.0 has left its receipts empty.
+        let copies =
+            names.iter().filter(|_| manifest.has_parity).map(|it| self.get_sealed(it, MAX_MANIFEST_BYTES));
+        let (name, text) = match &Vec::from_iter(copies)[..] {
+            [Err(_), Ok(text)] => (&names[0], text.clone()),
+            [Ok(text), Err(_)] => (&names[1], text.clone()),
+            _ => return Ok(()),
+        };
+        self.watcher.remark(&format!("{name} could not be read, and is written anew from its copy"));
+        self.put_sealed(name, &text, MAX_MANIFEST_BYTES)
     }
 
     pub(crate) fn manifest(&self, source: &Source, point: &Point) -> Result<Manifest> {
@@ -255,7 +281,10 @@ impl Backups<'_> {
             version: u32,
         }
         let name = source.manifest_of(point);
-        let text = self.get_sealed(&name, MAX_MANIFEST_BYTES)?;
+        let text = self.get_sealed(&name, MAX_MANIFEST_BYTES).or_else(|cause| {
+            let copy = self.get_sealed(&source.receipt_of(point), MAX_MANIFEST_BYTES);
+            copy.map_err(|problem| if is_unknown(&problem) { problem } else { cause })
+        })?;
         if serde_json::from_slice(&text).is_ok_and(|Versioned { version }| version > VERSION) {
             let message = format!("the point {} was made by a later release", point.id);
             return Err(

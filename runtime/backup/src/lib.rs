@@ -4,7 +4,7 @@
 //! with the diffs that build on it. The *runner* keeps no state, so any number may run, and any may be killed. Four rules
 //! make that safe:
 //!
-//! - Every object has a name of its own, with a random part, so none is ever overwritten. The three
+//! - Every object has a name of its own, with a random part, so none ever gets other contents. The three
 //!   exceptions, a sign, a cluster's whereabouts and the name of a disk's newest point, hold no data.
 //! - A point exists only once its manifest is written, which follows all its data.
 //! - Chains share nothing, and only whole chains are deleted, manifests first.
@@ -20,6 +20,7 @@ mod layout;
 mod mirror;
 mod objects;
 mod original;
+mod parity;
 mod prune;
 mod restore;
 mod runner;

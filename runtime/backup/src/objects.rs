@@ -8,10 +8,14 @@ use std::io::{self, Cursor, Read, Write};
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use paddock_admin_types::{Kind, Problem};
+use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::task::JoinHandle;
 
 use crate::keys::Keys;
+use crate::parity::{Parity, Rebuilt, SET_OBJECTS, rebuild};
+use crate::store::Remote;
 use crate::{Backups, Result, damaged};
 
 const MIB: usize = 1 << 20;
@@ -34,6 +38,7 @@ pub(crate) struct Stream {
     /// What each object but the last holds.
     pub(crate) object_bytes: usize,
     pub(crate) objects: u64,
+    pub(crate) has_parity: bool,
 }
 
 pub(crate) struct Upload<'a> {
@@ -42,6 +47,9 @@ pub(crate) struct Upload<'a> {
     filling: Vec<u8>,
     /// Each gives the length of its object.
     sending: VecDeque<JoinHandle<Result<u64>>>,
+    /// The way to the task that sums the present set up, and stores its parity once every such sender has gone.
+    set: Option<(UnboundedSender<Bytes>, JoinHandle<Result<u64>>)>,
+    /// Without the parity.
     stored_bytes: u64,
     /// Whoever writes sees only an `io::Error`.
     pub(crate) failure: Option<Problem>,
@@ -53,15 +61,30 @@ pub(crate) struct Download<'a> {
     /// How many objects are fetched ahead.
     depth: usize,
     next: u64,
-    fetching: VecDeque<JoinHandle<Result<Vec<u8>>>>,
+    fetching: VecDeque<JoinHandle<Result<Fetched>>>,
     current: Cursor<Vec<u8>>,
     /// Called with the number of objects that have come.
     progress: &'a dyn Fn(u64),
 }
 
+/// An object's contents, and the object itself if the store has lost it.
+type Fetched = (Vec<u8>, Option<Rebuilt>);
+
 impl Stream {
     pub(crate) fn name_of(&self, object: u64) -> String {
         format!("{}/{object:010}", self.folder)
+    }
+
+    pub(crate) fn most_stored_bytes(&self) -> usize {
+        self.object_bytes + OVERHEAD_BYTES
+    }
+
+    /// The stream's manifest had the right key, so an object that lacks it has been altered.
+    pub(crate) fn unseal(&self, keys: &Keys, name: &str, sealed: &[u8], spare: Vec<u8>) -> Result<Vec<u8>> {
+        unseal(keys, name, sealed, self.object_bytes, spare).map_err(|problem| match &*problem.code {
+            WRONG_KEY => damaged(name, "has been altered"),
+            _ => problem,
+        })
     }
 
     fn mib(&self) -> u32 {
@@ -105,6 +128,24 @@ fn unseal(keys: &Keys, name: &str, sealed: &[u8], most_bytes: usize, mut plain: 
     if plain.len() > most_bytes { Err(damaged(name, "is too long")) } else { Ok(plain) }
 }
 
+/// `spare` lends its memory to the result. A drive that checks its data fails to read a rotten file, so any failure counts.
+pub(crate) async fn fetch(
+    remote: &Remote,
+    keys: &Keys,
+    stream: &Stream,
+    number: u64,
+    spare: Vec<u8>,
+) -> Result<Fetched> {
+    let name = stream.name_of(number);
+    let sealed = remote.get(&name, stream.most_stored_bytes()).await;
+    match sealed.and_then(|sealed| stream.unseal(keys, &name, &sealed, spare)) {
+        Err(cause) if stream.has_parity => {
+            rebuild(remote, keys, stream, number, cause).await.map(|(plain, rebuilt)| (plain, Some(rebuilt)))
+        }
+        read => read.map(|plain| (plain, None)),
+    }
+}
+
 impl Backups<'_> {
     /// For an object that is no part of a stream. `most_bytes` is its reader's bound, so that nothing is stored in vain.
     pub(crate) fn put_sealed(&self, name: &str, plain: &[u8], most_bytes: usize) -> Result<()> {
@@ -122,28 +163,33 @@ impl Backups<'_> {
 }
 
 impl<'a> Upload<'a> {
-    pub(crate) fn new(backups: &'a Backups, folder: String, object_bytes: usize) -> Self {
-        let stream = Stream { folder, object_bytes, objects: 0 };
+    pub(crate) fn new(backups: &'a Backups, folder: String, object_bytes: usize, has_parity: bool) -> Self {
+        let stream = Stream { folder, object_bytes, objects: 0, has_parity };
         Self {
             backups,
             stream,
             filling: Vec::new(),
             sending: VecDeque::new(),
+            set: None,
             stored_bytes: 0,
             failure: None,
         }
     }
 
-    /// Returns the number of objects and their bytes, once all are stored.
-    pub(crate) fn finish(&mut self) -> Result<(u64, u64)> {
+    /// Returns the stream and its objects' bytes, once all are stored.
+    pub(crate) fn finish(&mut self) -> Result<(Stream, u64)> {
         if !self.filling.is_empty() {
             self.send()?;
         }
-        self.collect(|_| true).map(|()| (self.stream.objects, self.stored_bytes))
+        self.end_set();
+        self.collect(|_| true).map(|()| (self.stream.clone(), self.stored_bytes))
     }
 
     /// Deletes what has been stored, as far as the store allows. No manifest may name it.
     pub(crate) fn abandon(mut self) {
+        if let Some((_, task)) = self.set.as_ref() {
+            task.abort();
+        }
         while self.collect(|_| true).is_err() {}
         if self.stream.objects > 0 {
             _ = self.backups.store.delete_folder(&self.stream.folder);
@@ -156,14 +202,43 @@ impl<'a> Upload<'a> {
         let (remote, keys, plain) =
             (store.persistent().remote, Arc::clone(keys), mem::take(&mut self.filling));
         let name = self.stream.name_of(self.stream.objects);
+        let set = self.stream.has_parity.then(|| self.present_set());
         self.stream.objects += 1;
         self.sending.push_back(store.runtime.spawn(async move {
-            let (_room, sealed) = (room, seal(&keys, &name, &plain));
+            let (_room, sealed) = (room, Bytes::from(seal(&keys, &name, &plain)));
             drop(plain);
+            if let Some(set) = set {
+                // The task has gone if the upload was abandoned.
+                _ = set.send(sealed.clone());
+            }
             let length = sealed.len() as u64;
             remote.put(&name, sealed).await.map(|()| length)
         }));
+        if self.stream.objects.is_multiple_of(SET_OBJECTS) {
+            self.end_set();
+        }
         self.collect(JoinHandle::is_finished)
+    }
+
+    fn present_set(&mut self) -> UnboundedSender<Bytes> {
+        let (store, stream) = (&self.backups.store, &self.stream);
+        let (sender, _) = self.set.get_or_insert_with(|| {
+            let (sender, mut objects) = mpsc::unbounded_channel::<Bytes>();
+            let (remote, name) = (store.persistent().remote, stream.parity_of(stream.objects / SET_OBJECTS));
+            let task = store.runtime.spawn(async move {
+                let mut parity = Parity::default();
+                while let Some(object) = objects.recv().await {
+                    parity.toggle(&object);
+                }
+                remote.put(&name, parity.into_stored().into()).await.map(|()| 0)
+            });
+            (sender, task)
+        });
+        sender.clone()
+    }
+
+    fn end_set(&mut self) {
+        self.sending.extend(self.set.take().map(|(_, task)| task));
     }
 
     fn collect(&mut self, is_wanted: impl Fn(&JoinHandle<Result<u64>>) -> bool) -> Result<()> {
@@ -209,18 +284,11 @@ impl<'a> Download<'a> {
         while self.fetching.len() < self.depth && self.next < self.stream.objects {
             let (remote, keys, transit) =
                 (store.persistent().remote, Arc::clone(keys), Arc::clone(&store.transit));
-            let (name, mib, bytes) =
-                (self.stream.name_of(self.next), self.stream.mib(), self.stream.object_bytes);
-            let spare = mem::take(&mut spare);
+            let (stream, number, spare) = (self.stream.clone(), self.next, mem::take(&mut spare));
             self.next += 1;
             self.fetching.push_back(store.runtime.spawn(async move {
-                let _room = transit.acquire_many(mib).await;
-                let sealed = remote.get(&name, bytes + OVERHEAD_BYTES).await?;
-                // The stream's manifest had the right key.
-                unseal(&keys, &name, &sealed, bytes, spare).map_err(|problem| match &*problem.code {
-                    WRONG_KEY => damaged(&name, "has been altered"),
-                    _ => problem,
-                })
+                let _room = transit.acquire_many(stream.mib()).await;
+                fetch(&remote, &keys, &stream, number, spare).await
             }));
         }
     }
@@ -234,7 +302,12 @@ impl Read for Download<'_> {
         {
             let spare = mem::take(&mut self.current).into_inner();
             let object = self.backups.store.runtime.block_on(task).expect("a panic ends the process");
-            self.current = Cursor::new(object.map_err(io::Error::other)?);
+            let (plain, rebuilt) = object.map_err(io::Error::other)?;
+            // The key to a store may only allow reading.
+            if let Some(Err(problem)) = rebuilt.map(|it| self.backups.put_back(it)) {
+                self.backups.watcher.remark(&format!("the store still lacks that object: {problem}"));
+            }
+            self.current = Cursor::new(plain);
             (self.progress)(self.next - self.fetching.len() as u64);
             self.fetch_ahead(spare);
         }
@@ -249,7 +322,7 @@ impl Drop for Download<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     struct Nobody;
@@ -262,20 +335,25 @@ mod tests {
         }
     }
 
-    #[test]
-    fn an_object_that_its_reader_would_refuse_is_not_stored() {
+    /// The store is the folder's `store`.
+    pub(crate) fn store() -> (tempfile::TempDir, Backups<'static>) {
         let folder = tempfile::tempdir().unwrap();
         let (config, store) = (folder.path().join("backup.toml"), folder.path().join("store"));
         let key = crate::NewKey::Generated { copy: None };
         crate::init(&config, crate::Place { store: store.to_str().unwrap(), s3: None, key }, &Nobody)
             .unwrap();
-        let backups = Backups::open(&config, &Nobody).unwrap();
+        (folder, Backups::open(&config, &Nobody).unwrap())
+    }
+
+    #[test]
+    fn an_object_that_its_reader_would_refuse_is_not_stored() {
+        let (folder, backups) = store();
 
         backups.put_sealed("a/fits", &[7; 100], 100).unwrap();
         let refused = backups.put_sealed("a/long", &[7; 101], 100).unwrap_err();
 
         assert_eq!(backups.get_sealed("a/fits", 100).unwrap(), [7; 100]);
-        assert!(refused.code == TOO_LONG && !store.join("a/long").exists());
+        assert!(refused.code == TOO_LONG && !folder.path().join("store/a/long").exists());
     }
 
     #[test]

@@ -1,16 +1,11 @@
-//! Reads a part of a chain before each diff, so that rot ends the chain within a period.
+//! Reads a part of a chain before each diff, so that rot is mended within a period, or ends the chain.
 //!
 //! Each object has its own second in the period. A diff reads those whose seconds have passed since its base, so the
 //! runner needs to remember nothing.
 
-use paddock_admin_types::Problem;
-
 use crate::layout::{Manifest, Mark, Point, Source};
 use crate::store::is_of_store;
-use crate::{Backups, Result, in_parallel};
-
-/// Each has an object in memory twice.
-const READERS: usize = 4;
+use crate::{Backups, Result};
 
 /// The time between a diff's base and the diff, in seconds.
 #[derive(Clone, Copy)]
@@ -33,7 +28,7 @@ impl Turn {
 }
 
 impl Backups<'_> {
-    /// Fails unless the objects whose turn it is are whole, and marks a point that has one that is not.
+    /// Fails unless the objects whose turn it is are whole or can be mended, and marks a point that is beyond that.
     pub(crate) fn scrub(
         &self,
         source: &Source,
@@ -43,9 +38,11 @@ impl Backups<'_> {
     ) -> Result<()> {
         let stream = source.stream_of(point, manifest);
         let due = Vec::from_iter(turn.objects(point.id.nonce, stream.objects));
-        let read = |&object: &u64| self.get_sealed(&stream.name_of(object), stream.object_bytes).map(drop);
-        match in_parallel(&due, READERS, read).into_iter().collect() {
-            Err::<(), Problem>(problem) if !is_of_store(&problem) => {
+        if due.first() == Some(&0) {
+            self.mend_manifest(source, point, manifest)?;
+        }
+        match self.mend(&stream, &due) {
+            Err(problem) if !is_of_store(&problem) => {
                 self.mark(source, Mark::Damaged, point.id).and(Err(problem))
             }
             outcome => outcome,

@@ -143,13 +143,17 @@ impl Backups<'_> {
     }
 
     /// Reads a lineage's manifests, and fails unless their objects are all there, at the right length. It marks a point that
-    /// has lost some.
+    /// has lost more than its parity gives back.
     fn check_present(&self, source: &Source, lineage: &[&Point]) -> Result<Vec<Manifest>> {
         let mut listed = self.list_streams(&source.data_of_chain(lineage[0].chain))?;
         let check = |point: &&Point| {
             let manifest = self.manifest(source, point)?;
             let stream = source.stream_of(point, &manifest);
-            match self.check_stream(&stream, manifest.stored_bytes, &mut listed) {
+            let mut checked = self.check_stream(&stream, manifest.stored_bytes, &mut listed);
+            if stream.has_parity && checked.as_ref().is_err_and(|problem| problem.code == DAMAGED) {
+                checked = self.mend(&stream, &Vec::from_iter(0..stream.objects));
+            }
+            match checked {
                 Err(problem) if problem.code == DAMAGED => {
                     self.mark(source, Mark::Damaged, point.id).and(Err(problem))
                 }
@@ -207,7 +211,7 @@ impl Backups<'_> {
         let since = base.map(|it| (it.snapshot, Some(it.manifest.checksum)));
         let manifest = Manifest {
             group: group.cloned(),
-            ..self.store_snapshot(cluster, &folder, disk, snapshot, since)?
+            ..self.store_snapshot(cluster, (&folder, true), disk, snapshot, since)?
         };
         let persistent = self.through(self.store.persistent());
         // After any other failure, the manifest may be there all the same. So the data stays.
@@ -216,7 +220,6 @@ impl Backups<'_> {
                 _ = self.store.delete_folder(&folder);
             }
         })?;
-        persistent.store.put(&source.receipt_of(&point), Vec::new())?;
         self.name_newest(source, &point)?;
         // Whoever prunes a chain closes it first, and then looks for new points. So one of the two sees the other.
         if let Some(base) = base
@@ -238,18 +241,17 @@ impl Backups<'_> {
     pub(crate) fn store_snapshot(
         &self,
         cluster: &dyn Cluster,
-        folder: &str,
+        (folder, has_parity): (&str, bool),
         disk: &Disk,
         snapshot: &Snapshot,
         base: Option<(&Snapshot, Option<Checksum>)>,
     ) -> Result<Manifest> {
         let object_bytes = if base.is_some() { DIFF_OBJECT_BYTES } else { FULL_OBJECT_BYTES };
-        let mut upload = Upload::new(self, folder.to_owned(), object_bytes);
+        let mut upload = Upload::new(self, folder.to_owned(), object_bytes, has_parity);
         let exported = cluster.export(disk, snapshot, base, &mut upload);
         let last_write = SystemTime::now();
         let stored = upload.failure.take().map_or(exported, Err).and_then(|exported| {
-            let (objects, stored_bytes) = upload.finish()?;
-            let stream = Stream { folder: folder.to_owned(), object_bytes, objects };
+            let (stream, stored_bytes) = upload.finish()?;
             self.through(self.store.persistent()).check_upload(&stream, stored_bytes, last_write)?;
             self.renew_sign();
             Ok(Manifest {
@@ -263,7 +265,8 @@ impl Backups<'_> {
                 key: self.keys.fingerprint(),
                 data_bytes: exported.data_bytes,
                 may_have_lost_data: exported.may_have_lost_data,
-                objects,
+                objects: stream.objects,
+                has_parity,
                 object_bytes,
                 stored_bytes,
             })

@@ -8,7 +8,7 @@ use paddock_diff::{Changes, Reader};
 use serde::Serialize;
 
 use crate::history::History;
-use crate::layout::{Mark, Point, Source};
+use crate::layout::{Manifest, Mark, Point, Source};
 use crate::objects::Download;
 use crate::restore::unreadable;
 use crate::{Backups, DAMAGED, Result, Selection, during, summarise};
@@ -56,7 +56,19 @@ impl Backups<'_> {
         let show = self.watcher.progress(task, lineage.iter().map(|(_, it)| it.objects).sum());
         let done = Cell::new(0);
         let count = |_| show(done.replace(done.get() + 1) + 1);
-        read_to_end(&mut self.merge(&history.source, &lineage, &count)?)
+        read_to_end(&mut self.merge(&history.source, &lineage, &count)?)?;
+        for (point, manifest) in &lineage {
+            self.mend_spares(&history.source, point, manifest);
+        }
+        Ok(())
+    }
+
+    /// Looks after what a restore of a whole point does not read. The key to a store may only allow reading.
+    fn mend_spares(&self, source: &Source, point: &Point, manifest: &Manifest) {
+        let parity = self.mend_parity(&source.stream_of(point, manifest), 0..manifest.objects);
+        if let Err(problem) = parity.and_then(|()| self.mend_manifest(source, point, manifest)) {
+            self.watcher.remark(&format!("the point {} may not outlast further damage: {problem}", point.id));
+        }
     }
 
     /// Reads one point's own objects, which takes little memory however long its chain is. Returns false if the point has
@@ -67,7 +79,9 @@ impl Backups<'_> {
                 .watcher
                 .progress(format!("reading {}@{} back", manifest.disk, manifest.snapshot), manifest.objects);
             let download = Download::new(self, source.stream_of(point, &manifest), BYTES_AHEAD, &show);
-            read_to_end(&mut Reader::new(download).map_err(unreadable)?)
+            read_to_end(&mut Reader::new(download).map_err(unreadable)?)?;
+            self.mend_spares(source, point, &manifest);
+            Ok(())
         });
         read.map(|()| true).or_else(|problem| self.condemn(source, point, problem).map_or(Ok(false), Err))
     }

@@ -51,10 +51,16 @@ pub(super) fn restored(rig: &Rig, arguments: &str) -> Vec<u8> {
     data
 }
 
-/// The files of the store `store` whose paths contain this, sorted.
+/// The files of the store `store` whose paths contain this, sorted, without the parity.
 pub(super) fn objects(rig: &Rig, part: &str) -> Vec<PathBuf> {
-    let found = succeed(&mut bash(rig, "find store -type f | sort"));
+    let found = succeed(&mut bash(rig, "find store -type f -not -path '*/parity/*' | sort"));
     found.lines().filter(|path| path.contains(part)).map(|path| rig.dir().join(path)).collect()
+}
+
+/// After that, nothing gives a damaged object back.
+pub(super) fn lose_spares(rig: &Rig) {
+    let script = "rm -rf store/_data/*/*/*/*/parity; truncate -s 0 store/_points/*/*/*.receipt";
+    succeed(&mut bash(rig, script));
 }
 
 fn now(guest: &Guest) -> Point {
@@ -121,6 +127,34 @@ fn a_point_has_its_disk_s_settings_of_that_time_and_the_store_shows_none_of_it()
 }
 
 #[test]
+fn the_loss_of_any_one_object_costs_no_point_and_is_mended() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 12 * MIB);
+    init(&rig);
+    guest.write(0, 5 * MIB);
+    let full = now(&guest);
+    guest.write(MIB, 100);
+    now(&guest);
+    let all = succeed(&mut bash(&rig, "find store/_data store/_points -type f"));
+    assert_eq!(all.lines().count(), 9);
+
+    // Each is harmed only once the last should have been mended.
+    for object in all.lines().map(|it| rig.dir().join(it)) {
+        let mut flipped = fs::read(&object).unwrap();
+        flipped[30] ^= 1;
+        fs::write(&object, &flipped).unwrap();
+        assert!(restored(&rig, "vm") == guest.image, "{}", object.display());
+        fs::remove_file(&object).unwrap();
+        rig.run("backup verify");
+        assert!(object.exists(), "{}", object.display());
+    }
+
+    fs::remove_file(objects(&rig, "_data").remove(0)).unwrap();
+    assert_eq!(now(&guest).chain, full.chain);
+    assert_eq!(objects(&rig, "_data").len(), 4);
+}
+
+#[test]
 fn damage_to_any_object_is_named_and_gives_neither_a_disk_nor_an_earlier_point() {
     let rig = small_cluster(1);
     let mut guest = Guest::new(&rig, 12 * MIB);
@@ -139,6 +173,7 @@ fn damage_to_any_object_is_named_and_gives_neither_a_disk_nor_an_earlier_point()
         flipped[whole.len() - 20] ^= 1;
         let harms = [Some(flipped), Some(whole[..whole.len() - 17].to_vec()), Some(other), None];
         for harm in &harms {
+            lose_spares(&rig);
             harm.as_ref().map_or_else(|| fs::remove_file(object), |bytes| fs::write(object, bytes)).unwrap();
             let said = refused(&rig, "backup restore vm --as copy", "backup_damaged");
             assert!(said.contains("the object _"), "{said}");
@@ -163,6 +198,7 @@ fn nothing_builds_on_a_point_that_has_lost_an_object_or_has_failed_its_verificat
     for is_lost in [true, false] {
         let full = now(&guest);
         let object = objects(&rig, &format!("{0}/{0}/", full.chain)).pop().unwrap();
+        lose_spares(&rig);
         if is_lost {
             fs::remove_file(object).unwrap();
         } else {

@@ -159,6 +159,7 @@ fn an_old_chain_stays_if_the_one_that_would_replace_it_has_rotted() {
     let mut bytes = fs::read(&object).unwrap();
     bytes[5000] ^= 1;
     fs::write(object, bytes).unwrap();
+    super::points::lose_spares(&rig);
 
     nights.day();
     refused(&rig, "backup run --once", "backup_damaged");

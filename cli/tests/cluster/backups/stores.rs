@@ -49,7 +49,7 @@ fn every_command_outlasts_a_store_that_spoils_each_first_answer_or_cuts_its_list
             rig.run("backup now vm");
             let_eight_days_pass(&store);
             rig.run("backup forget --leftovers --yes");
-            assert_eq!(data_of(&store).len(), 2, "{fault:?}");
+            assert_eq!(data_of(&store).len(), 4, "two points and their parity: {fault:?}");
             assert!(restored(&rig, "vm") == guest.image, "{fault:?}");
             rig.run("backup forget vm --yes");
         });

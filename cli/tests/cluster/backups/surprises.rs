@@ -113,6 +113,7 @@ fn a_point_does_not_grow_with_the_disks_that_only_share_its_group_s_label() {
 fn a_group_restore_that_fails_leaves_none_of_its_disks() {
     let rig = small_cluster(1);
     stored_vm(&rig);
+    super::points::lose_spares(&rig);
     fs::remove_file(objects(&rig, "_data").pop().unwrap()).unwrap();
 
     refused(&rig, "backup restore --group web --suffix 2", "backup_damaged");
@@ -328,13 +329,18 @@ fn a_runner_finds_rot_by_itself_and_builds_no_diff_on_it() {
     let full = points(&rig, "vm").swap_remove(0).point;
     let object = objects(&rig, &format!("{full}/{full}/")).pop().unwrap();
     let mut bytes = fs::read(&object).unwrap();
+    let whole = bytes.clone();
     bytes[5000] ^= 1;
+    fs::write(&object, &bytes).unwrap();
+    nights.day_and_night();
+    assert!(fs::read(&object).unwrap() == whole, "the runner has not mended it");
     fs::write(object, bytes).unwrap();
+    super::points::lose_spares(&rig);
 
     nights.day_and_night();
 
     let conditions = Vec::from_iter(points(&rig, "vm").into_iter().map(|it| it.condition));
-    assert_eq!(conditions, ["damaged", "damaged", "stored"]);
+    assert_eq!(conditions, ["damaged", "damaged", "damaged", "stored"]);
     assert!(restored(&rig, "vm") == nights.guest.image);
 }
 

@@ -108,8 +108,7 @@ impl Note {
 
 impl Part {
     pub(super) fn stream(&self) -> Stream {
-        let Manifest { objects, object_bytes, .. } = self.manifest;
-        Stream { folder: self.folder.clone(), object_bytes, objects }
+        self.manifest.stream_in(self.folder.clone())
     }
 }
 

@@ -215,8 +215,9 @@ impl Mirrors<'_> {
     ) -> Result<Part> {
         let store = |base: Option<&Snapshot>| {
             let folder = new_folder();
-            let manifest =
-                self.backups.store_snapshot(self.cluster, &folder, disk, snapshot, base.map(|it| (it, None)));
+            // It needs no parity, since it can be sent again.
+            let since = base.map(|it| (it, None));
+            let manifest = self.backups.store_snapshot(self.cluster, (&folder, false), disk, snapshot, since);
             manifest.map(|manifest| Part { folder, is_full: base.is_none(), manifest, taken_ms })
         };
         // A full copy is dear, so only a refusal that comes twice is put down to the base.

@@ -178,7 +178,7 @@ impl Store {
     }
 
     pub(crate) fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        self.runtime.block_on(self.remote.put(name, bytes))
+        self.runtime.block_on(self.remote.put(name, bytes.into()))
     }
 
     /// For an object that must be there.
@@ -287,8 +287,7 @@ impl Store {
 }
 
 impl Remote {
-    pub(crate) async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let bytes = Bytes::from(bytes);
+    pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let written = self.persist(|| async {
             match &*self.place {
                 Place::Bucket(bucket) => bucket.put(&parse(name)?, bytes.clone()).await,
