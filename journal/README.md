@@ -21,6 +21,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Coalescing](coalescing.md) | How is a snapshot removed without data on the network, and without waiting for any drive? |
 | [Revisions](revisions.md) | How does a change of one disk concern only that disk? |
 | [A night](night.md) | What does it cost to snapshot 200,000 disks? |
+| [Transfers take turns](transfers-take-turns.md) | Which of a night's reconciliations goes first, and how does a node learn that a reader waits? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |

@@ -121,6 +121,26 @@ impl Catalogue {
         self.disk(disk).is_some_and(|disk| self.restored_writers(disk).has_other_than(reader))
     }
 
+    /// The layers whose reconciliations a reader of this sealed layer may have to wait for: of each lineage that it
+    /// shows, the newest that needs one.
+    pub fn layers_awaited_under(&self, top: LayerId) -> impl Iterator<Item = LayerId> {
+        let is_unreconciled = |&layer: &LayerId| self.unreconciled_since([layer]).is_some();
+        iter::successors(Some(top), |&layer| self.base(layer))
+            .filter_map(move |layer| self.chain(layer).find(is_unreconciled))
+    }
+
+    /// The same for whatever waits on behalf of the disk itself: a clone's guest or its flattening, every reader after a
+    /// roll-back or a loss, and the next snapshot of an unclean disk.
+    pub fn layers_awaited_by(&self, disk: &Disk) -> impl Iterator<Item = LayerId> {
+        let history = &*disk.history;
+        let needs_its_base =
+            disk.attachment.is_some() || disk.ownership.attachments().next().is_some() || history.flattening;
+        let base = needs_its_base.then(|| self.base(disk.top)).flatten();
+        let needs_its_own = history.rolled_back.is_some() || (disk.unclean && history.needs_seal());
+        let own = history.reconciliation.filter(|_| needs_its_own).map(|it| it.into);
+        base.into_iter().flat_map(|base| self.layers_awaited_under(base)).chain(own)
+    }
+
     /// Who could write the layers that the disk was rolled back to, as far as those are not reconciled.
     pub(crate) fn restored_writers(&self, disk: &Disk) -> Writers {
         let Some(rolled_back) = disk.history.rolled_back else { return Writers::None };

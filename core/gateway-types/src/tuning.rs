@@ -39,8 +39,13 @@ pub struct Tuning {
     pub open_timeout: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,
-    /// How much of one drive's work a node's transfers may take, over all disks.
+    /// How much of one drive's work a node's transfers may take, over all disks. Those for which somebody waits may take
+    /// as much again.
     pub transfer_bytes_per_second: u64,
+    /// How many of a node's transfers have a turn at once, and likewise how many of those for which somebody waits.
+    pub transfers_at_once: usize,
+    /// A transfer's turn ends after this long, if another waits for one.
+    pub transfer_turn: Duration,
     /// A reconciliation that has not ended after this long is also begun by other nodes.
     pub reconciliation_help_delay: Duration,
     /// A block status or a discard that is longer than this lists its slots, so as to skip the objects that do not exist.
@@ -74,6 +79,8 @@ impl Default for Tuning {
             open_timeout: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
             transfer_bytes_per_second: 256 << 20,
+            transfers_at_once: 32,
+            transfer_turn: Duration::from_millis(250),
             reconciliation_help_delay: Duration::from_secs(10),
             unlisted_bytes: 64 << 20,
             read_piece_blocks: 64,

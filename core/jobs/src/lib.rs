@@ -1,14 +1,16 @@
-//! Background work. The [`consistency_check`] and a [`recovery`] fall to whichever gateway has the disk attached. A
-//! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
+//! Background work. The [`consistency_check`] and a [`recovery`] fall to whichever gateway has the disk attached. The
+//! [`transfers`] need no attachment, and fall to the gateway inside one of the disk's replicas.
 
 pub mod consistency_check;
 mod floor_check;
+mod lane;
 mod old_copies;
-pub mod pacer;
+mod pacer;
 pub mod recovery;
 pub mod routing;
 mod step;
-pub mod transfer;
+mod transfer;
+pub mod transfers;
 pub mod vouching;
 
 use std::collections::BTreeSet;

@@ -14,16 +14,22 @@ const BURST: Duration = Duration::from_millis(10);
 const DRIVES_AT_FULL_PACE: u32 = 2;
 
 #[derive(Debug)]
-pub struct Pacer {
+pub(crate) struct Pacer {
     bytes_per_second: u64,
     /// When the steps that are booked would all have begun at the lasting rate, in all and for each drive.
     booked_until: Time,
     drives: BTreeMap<DriveId, Time>,
+    latest_turn: Time,
 }
 
 impl Pacer {
-    pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, booked_until: Time::ZERO, drives: BTreeMap::new() }
+    pub(crate) fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, booked_until: Time::ZERO, drives: BTreeMap::new(), latest_turn: Time::ZERO }
+    }
+
+    /// When the last of the booked steps may begin.
+    pub(crate) fn latest_turn(&self) -> Time {
+        self.latest_turn
     }
 
     /// When a step may begin that costs each of these drives so many bytes.
@@ -36,7 +42,9 @@ impl Pacer {
             turn = turn.max(*until);
             *until = now.max(*until) + cost;
         }
-        now + (turn - now).saturating_sub(BURST)
+        let turn = now + (turn - now).saturating_sub(BURST);
+        self.latest_turn = self.latest_turn.max(turn);
+        turn
     }
 }
 

@@ -11,7 +11,26 @@ pub type OperationEvent = table::OperationEvent<JobStep>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
     ConsistencyCheck(DiskId),
-    Transfer(DiskId),
+    Transfer(TransferKey),
+}
+
+/// A disk has at most one transfer of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransferKey {
+    pub(crate) kind: TransferKind,
+    pub(crate) disk: DiskId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TransferKind {
+    Flattening,
+    Reconciliation,
+}
+
+impl TransferKey {
+    pub(crate) fn all_of(disk: DiskId) -> [Self; 2] {
+        [TransferKind::Flattening, TransferKind::Reconciliation].map(|kind| Self { kind, disk })
+    }
 }
 
 /// Which job has started an operation, and for what.

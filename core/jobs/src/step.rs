@@ -74,8 +74,8 @@ pub(crate) enum StepResult {
 }
 
 impl RunningStep {
-    pub(super) fn new(id: OperationId, (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
-        let (turn, phase) = (Turn::first_of(id, Class::Background), Phase::Resting(Time::ZERO));
+    pub(super) fn new((id, class): (OperationId, Class), (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
+        let (turn, phase) = (Turn::first_of(id, class), Phase::Resting(Time::ZERO));
         Self { id, turn, disk, transfer, step, lost: None, are_offers_made: false, phase }
     }
 

@@ -12,20 +12,19 @@
 //! and only the blocks that a [survey](paddock_quorum_io::quorum::survey) finds unsettled. After an honest gateway there are none.
 
 use std::collections::BTreeSet;
-use std::iter;
+use std::{iter, mem};
 
 use paddock_gateway_types::{Context, IoError};
 use paddock_membership::{Disk, Event, Excerpt, Transfer, TransferSource};
 use paddock_quorum_io::quorum::state::QuorumIo;
 use paddock_quorum_io::quorum::tracker::OperationId;
-use paddock_types::{
-    BlockRange, DiskId, DriveId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version,
-};
-use paddock_wire::{Reply, Target};
+use paddock_types::{BlockRange, DriveId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
+use paddock_wire::{Class, Reply, Target};
 
 use crate::pacer::Pacer;
-use crate::routing::{Job, Operations};
+use crate::routing::{Job, Operations, TransferKey};
 use crate::step::{RunningStep, StepResult};
+use crate::transfers::Parts;
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
@@ -36,14 +35,14 @@ const MAX_RUNNING_LISTINGS: usize = 16;
 
 /// What a node has to do with a disk's transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub(crate) enum Role {
     Owner,
     /// It runs the reconciliation too, but begins late. Several may, since none draws a stamp.
     Helper,
 }
 
 impl Role {
-    pub fn of(cx: &Context, disk: &Disk) -> Option<Self> {
+    pub(crate) fn of(cx: &Context, disk: &Disk) -> Option<Self> {
         let is_me = |node| cx.view.member(node).is_some_and(|it| GatewayId::of(&it.name) == cx.me.gateway);
         if cx.view.transfer_node(disk).is_some_and(is_me) {
             Some(Self::Owner)
@@ -55,10 +54,9 @@ impl Role {
 
 /// The progress of one transfer.
 #[derive(Debug)]
-pub struct Copier {
-    disk: DiskId,
-    pub transfer: Transfer,
-    pub role: Role,
+pub(crate) struct Copier {
+    key: TransferKey,
+    transfer: Transfer,
     /// The lineages whose slots are yet to be listed, the next one last.
     ///
     /// A base may itself be a clone, and be flattened meanwhile. That copies objects up into the base, and
@@ -75,39 +73,26 @@ pub struct Copier {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Step {
+pub(crate) enum Step {
     List { lineage: Lineage, slot: SlotId, from: ObjectIndex },
     FindBlocks { index: ObjectIndex },
     Copy { index: ObjectIndex, range: BlockRange },
 }
 
 impl Copier {
-    pub fn new(cx: &Context, disk: DiskId, transfer: Transfer, role: Role) -> Self {
+    pub(crate) fn new(cx: &Context, key: TransferKey, transfer: Transfer) -> Self {
         let lineages = sources(&cx.view, transfer).map(|(lineage, _)| lineage).collect();
         let (steps, listed) = Default::default();
-        Self {
-            disk,
-            transfer,
-            role,
-            lineages,
-            steps,
-            listed,
-            running: Vec::new(),
-            resume_at: if role == Role::Helper {
-                cx.now + cx.tuning.reconciliation_help_delay
-            } else {
-                Time::ZERO
-            },
-        }
+        Self { key, transfer, lineages, steps, listed, running: Vec::new(), resume_at: Time::ZERO }
     }
 
-    /// Lets the running steps go on, and starts further ones. Returns when to call this again if nothing else happens.
-    pub fn advance(
+    /// Lets the running steps go on, and starts further ones if it is given their class. Returns when to call this again
+    /// if nothing else happens.
+    pub(crate) fn advance(
         &mut self,
-        cx: &mut Context,
-        io: &mut QuorumIo,
-        operations: &mut Operations,
+        Parts { cx, io, operations }: &mut Parts,
         pacer: &mut Pacer,
+        new_steps: Option<Class>,
     ) -> Option<Time> {
         let mut advanced = 0;
         loop {
@@ -122,9 +107,10 @@ impl Copier {
                 self.ended(cx, ended.step, result);
             }
             // A stop waits until the replicas have answered everything, which more copying would put off.
-            let Some(step) = (!cx.is_stopping).then(|| self.next(cx, io)).flatten() else { break };
-            let id = operations.new_job(Job::Transfer(self.disk));
-            self.running.push(RunningStep::new(id, (self.disk, self.transfer), step));
+            let Some(class) = new_steps.filter(|_| !cx.is_stopping) else { break };
+            let Some(step) = self.next(cx, io) else { break };
+            let id = operations.new_job(Job::Transfer(self.key));
+            self.running.push(RunningStep::new((id, class), (self.key.disk, self.transfer), step));
         }
         if !cx.is_stopping {
             self.announce(cx);
@@ -133,41 +119,43 @@ impl Copier {
         steps.chain((cx.now < self.resume_at).then_some(self.resume_at)).min()
     }
 
-    pub fn runs(&self, id: OperationId) -> bool {
-        self.running.iter().any(|running| running.id == id)
+    pub(crate) fn has_running_steps(&self) -> bool {
+        !self.running.is_empty()
     }
 
-    pub fn accept(&mut self, cx: &Context, id: OperationId, drive: DriveId, reply: Reply) {
+    pub(crate) fn accept(&mut self, cx: &Context, id: OperationId, drive: DriveId, reply: Reply) {
         if let Some(running) = self.running.iter_mut().find(|running| running.id == id) {
             running.accept(cx, drive, reply);
         }
     }
 
     /// Whether the transfer copies from the same layers in both states, under the same revisions.
-    pub fn reads_alike(&self, states: [&Excerpt; 2]) -> bool {
+    pub(crate) fn reads_alike(&self, states: [&Excerpt; 2]) -> bool {
         let [earlier, later] = states.map(|state| {
             sources(state, self.transfer).map(|(_, layer)| (layer, Target::Sealed(layer).revision_in(state)))
         });
         earlier.eq(later)
     }
 
-    pub fn enter_epoch(&mut self, cx: &Context, io: &mut QuorumIo) {
+    pub(crate) fn enter_epoch(&mut self, cx: &Context, io: &mut QuorumIo) {
         for running in &mut self.running {
             running.enter_epoch(cx, io);
         }
     }
 
-    /// Drops the running steps.
-    pub fn end(self, io: &mut QuorumIo, operations: &mut Operations) {
-        for running in self.running {
+    /// Drops the running steps, which will begin again, and gives their memory back.
+    pub(crate) fn suspend(&mut self, io: &mut QuorumIo, operations: &mut Operations) {
+        for running in mem::take(&mut self.running) {
             running.end_call(io);
             operations.end_job(running.id);
+            self.steps.push(running.step);
         }
+        self.steps.shrink_to_fit();
     }
 
-    pub fn check_invariants(&self, cx: &Context, operations: &Operations) {
+    pub(crate) fn check_invariants(&self, cx: &Context, operations: &Operations) {
         for running in &self.running {
-            assert_eq!(operations.job(running.id), Some(Job::Transfer(self.disk)), "a step gets no replies");
+            assert_eq!(operations.job(running.id), Some(Job::Transfer(self.key)), "a step gets no replies");
             running.call().inspect(|call| call.check_invariants(cx));
         }
     }
@@ -229,7 +217,7 @@ impl Copier {
     /// Proposes the end of the transfer once everything is copied, and again until the view shows it.
     fn announce(&mut self, cx: &mut Context) {
         if self.is_complete() && cx.now >= self.resume_at {
-            cx.propose(Event::Transferred { disk: self.disk, transfer: self.transfer });
+            cx.propose(Event::Transferred { disk: self.key.disk, transfer: self.transfer });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
@@ -240,7 +228,7 @@ impl Copier {
 }
 
 /// The layer of this lineage that the transfer copies from. A coalesce in that lineage can change it.
-pub fn source(state: &Excerpt, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
+pub(crate) fn source(state: &Excerpt, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
     sources(state, transfer).find(|&(of, _)| of == lineage).map(|(_, layer)| layer)
 }
 

@@ -110,6 +110,7 @@ impl Node {
             match job {
                 NodeJob::Attach(disk) => self.gateway.attach_in_background(now, &disk),
                 NodeJob::Transfer(disk) => self.gateway.transfer(now, disk),
+                NodeJob::Hasten(layer) => self.gateway.hasten(now, layer),
                 NodeJob::ProbeLinks => {}
             }
         }

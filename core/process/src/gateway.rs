@@ -47,7 +47,7 @@ impl BackgroundJob {
     pub fn worker_name(&self) -> &str {
         match &self.0 {
             NodeJob::Attach(disk) => disk,
-            NodeJob::Transfer(_) | NodeJob::ProbeLinks => "",
+            NodeJob::Transfer(_) | NodeJob::Hasten(_) | NodeJob::ProbeLinks => "",
         }
     }
 
@@ -56,6 +56,7 @@ impl BackgroundJob {
         match &self.0 {
             NodeJob::Attach(disk) => gateway.attach_in_background(now, disk),
             NodeJob::Transfer(disk) => gateway.transfer(now, *disk),
+            NodeJob::Hasten(layer) => gateway.hasten(now, *layer),
             NodeJob::ProbeLinks => gateway.probe_links(now),
         }
     }

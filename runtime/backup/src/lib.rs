@@ -74,6 +74,9 @@ pub struct Backups<'a> {
 pub trait Cluster: Sync {
     fn admin(&self) -> &Client;
 
+    /// Keeps the snapshot open until the result is dropped.
+    fn open_snapshot(&self, disk: &Disk, snapshot: &Snapshot) -> Result<Box<dyn std::any::Any>>;
+
     /// Writes the snapshot as a full backup, or as a diff from a base. That is refused as a conflict unless the base has
     /// the checksum, if one is given.
     fn export(

@@ -318,12 +318,14 @@ impl<'a> Queue<'a> {
 /// An export waits for this without a limit, so a few disks of a stalled pool would take up every uploader.
 fn await_reconciled(cluster: &dyn Cluster, disk: &Disk, snapshot: &Snapshot, latest: Instant) -> Result<()> {
     let is_pending = |disk: &Disk| disk.snapshots.iter().any(|it| it.id == snapshot.id && !it.reconciled);
-    let mut pause = Duration::from_millis(10);
+    let (mut pause, mut reader) = (Duration::from_millis(10), None);
     while is_pending(disk) && is_pending(&cluster.admin().disk(&disk.exact_name())?) {
         if Instant::now() >= latest {
             let message = format!("the nodes have yet to compare the replicas of {}", snapshot.name);
             return Err(Problem::new(Kind::TimedOut, UNRECONCILED, message).next("paddock status"));
         }
+        // The nodes reconcile the snapshots that have readers first. A refusal is left for the export to report.
+        reader.get_or_insert_with(|| cluster.open_snapshot(disk, snapshot));
         thread::sleep(pause);
         pause = Duration::from_millis(500).min(pause * 2);
     }

@@ -152,6 +152,7 @@ impl Cluster {
                 match job {
                     NodeJob::Attach(disk) => gateway.attach_in_background(self.now, &disk),
                     NodeJob::Transfer(disk) => gateway.transfer(self.now, disk),
+                    NodeJob::Hasten(layer) => gateway.hasten(self.now, layer),
                     NodeJob::ProbeLinks => gateway.probe_links(self.now),
                 }
             }

@@ -53,6 +53,11 @@ impl Cluster for Disks {
         &self.admin
     }
 
+    fn open_snapshot(&self, disk: &Disk, snapshot: &Snapshot) -> Outcome<Box<dyn std::any::Any>> {
+        let name = SnapshotName { disk: disk.exact_name(), snapshot: snapshot.name.clone() };
+        Ok(Box::new(self.copier().open(&name.to_string())?))
+    }
+
     fn export(
         &self,
         disk: &Disk,

@@ -237,6 +237,10 @@ impl Cluster for Forgetful {
         &self.0
     }
 
+    fn open_snapshot(&self, _: &Disk, _: &Snapshot) -> Result<Box<dyn std::any::Any>, Problem> {
+        Ok(Box::new(()))
+    }
+
     fn export(
         &self,
         disk: &Disk,

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use paddock_catalogue::Attachment;
-use paddock_state_base::{Feature, Format, SnapshotId, Token};
+use paddock_state_base::{Feature, Format, SnapshotId, Token, changed_keys};
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -168,6 +168,18 @@ impl Owners {
     pub fn readers_at(&self, host: GatewayId) -> impl Iterator<Item = (SnapshotId, &str, &[Attachment])> {
         let readers = self.readers.get(&host).into_iter().flat_map(|host| &host.by_snapshot);
         readers.map(|(&id, readers)| (id, readers.export.as_str(), readers.attachments.as_slice()))
+    }
+
+    /// The names of the snapshots that have readers, and had others or none `earlier`. One may come twice.
+    pub fn snapshots_opened_since(&self, earlier: &Self) -> Vec<&str> {
+        let (none, mut opened) = (OrdMap::new(), Vec::new());
+        for host in changed_keys(&earlier.readers, &self.readers) {
+            let Some(HostReaders { by_snapshot, .. }) = self.readers.get(&host) else { continue };
+            let before = earlier.readers.get(&host).map_or(&none, |it| &it.by_snapshot);
+            let changed = changed_keys(before, by_snapshot).filter_map(|id| by_snapshot.get(&id));
+            opened.extend(changed.map(|readers| readers.export.as_str()));
+        }
+        opened
     }
 
     /// The host's readers of a snapshot, and the version of that list.

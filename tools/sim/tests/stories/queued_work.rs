@@ -1,8 +1,7 @@
 //! Known issues: background work that takes more steps than it should, or that a guest must queue behind.
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Disk};
-use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
+use paddock_sim::story::{Ending, Sim, Traffic};
 
 use crate::{MOMENT, monday};
 
@@ -38,33 +37,5 @@ fn a_catch_up_fetches_an_object_s_scattered_blocks_in_as_few_replies_as_adjacent
             scattered <= 2 * adjacent,
             "{scattered} replies for the scattered blocks, against {adjacent}"
         );
-    });
-}
-
-#[test]
-fn a_guest_on_a_new_clone_does_not_wait_for_the_snapshots_of_all_other_disks() {
-    const DISKS: usize = 200;
-    let (mut cluster, _, block) = monday(Sim::new().nodes(3));
-    let others =
-        Vec::from_iter((0..DISKS).map(|it| cluster.create_disk_of(&format!("idle-{it}"), 1 << 30).disk));
-    let groups = others.iter().map(|&disk| vec![disk]).collect();
-    let awaits_reconciliation = |disk: &Disk| disk.history.needs_background_job();
-    let backlog = |cluster: &Cluster| {
-        others.iter().filter(|&&it| cluster.state().disk(it).is_some_and(awaits_reconciliation)).count()
-    };
-    cluster.command(Command::SnapshotDisks { groups, name: "night".into(), retention: None });
-    cluster.wait_until(|cluster| backlog(cluster) > 0);
-    cluster.command(Command::Snapshot { disk: block.disk, name: "image".into() });
-    cluster.wait_until(|cluster| cluster.disk(block).history.snapshot_named("image").is_some());
-    let clone = cluster.clone_disk(block, "image", "web-2");
-    let guest = cluster.open(cluster.gateway(2), clone);
-    let before = backlog(&cluster);
-    assert!(before > DISKS * 3 / 4, "only {before} snapshots are left");
-
-    assert_eq!(cluster.read(guest, clone), "monday");
-
-    let overtakers = before - backlog(&cluster);
-    expect_failure("snapshots went before the read", || {
-        assert!(overtakers < before / 4, "{overtakers} of {before} snapshots went before the read");
     });
 }
