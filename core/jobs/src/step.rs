@@ -36,6 +36,10 @@ use super::transfer::{self, Step};
 /// What a listing or a comparison counts as, and what a copy does beside its data.
 const LOOK_BYTES: u64 = 128 << 10;
 const COPY_OVERHEAD_BYTES: u64 = 8 << 10;
+/// A replica has its digests in memory, and most slots have few objects in a night's layer. So a request for those
+/// counts as little, and each digest is charged when it has come. A full page then counts as any other listing.
+const DIGESTS_REQUEST_BYTES: u64 = 32 << 10;
+const BYTES_PER_DIGEST: u64 = 384;
 
 #[derive(Debug)]
 pub(crate) struct RunningStep {
@@ -74,7 +78,11 @@ pub(crate) enum StepResult {
 }
 
 impl RunningStep {
-    pub(super) fn new((id, class): (OperationId, Class), (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
+    pub(super) fn new(
+        (id, class): (OperationId, Class),
+        (disk, transfer): (DiskId, Transfer),
+        step: Step,
+    ) -> Self {
         let (turn, phase) = (Turn::first_of(id, class), Phase::Resting(Time::ZERO));
         Self { id, turn, disk, transfer, step, lost: None, are_offers_made: false, phase }
     }
@@ -161,7 +169,7 @@ impl RunningStep {
             let result = match &mut self.phase {
                 Phase::Resting(until) | Phase::Paced(until) if cx.now < *until => return Ok(None),
                 Phase::Resting(_) => {
-                    self.phase = Phase::Paced(self.book_turn(cx, pacer));
+                    self.phase = Phase::Paced(self.book(cx, pacer, self.cost()));
                     None
                 }
                 Phase::Paced(_) => self.begin(cx).map(|()| None)?,
@@ -181,10 +189,14 @@ impl RunningStep {
                     None
                 }
                 Phase::Surveying(survey) => {
-                    return Ok(survey.advance(cx, &mut io.tracker).map(|unsettled| match unsettled {
+                    let Some(unsettled) = survey.advance(cx, &mut io.tracker) else { return Ok(None) };
+                    if let digests @ 1.. = survey.listed_objects() as u64 {
+                        self.book(cx, pacer, digests * BYTES_PER_DIGEST);
+                    }
+                    Some(match unsettled {
                         Unsettled::Objects(page) => StepResult::Objects(page),
                         Unsettled::Blocks(versions) => StepResult::Versions(versions),
-                    }));
+                    })
                 }
                 Phase::Writing(write) => {
                     let Some(written) = write.advance(cx, &mut io.tracker) else { return Ok(None) };
@@ -207,13 +219,22 @@ impl RunningStep {
         }
     }
 
+    /// What the step counts as before it begins, in bytes.
+    fn cost(&self) -> u64 {
+        match self.step {
+            Step::List { .. } if self.transfer.from.is_reconciliation() => DIGESTS_REQUEST_BYTES,
+            Step::List { .. } | Step::FindBlocks { .. } => LOOK_BYTES,
+            Step::Copy { range, .. } => COPY_OVERHEAD_BYTES + range.bytes() as u64,
+        }
+    }
+
     /// A step is charged to the drives that it lists, or else to those that it may write.
-    fn book_turn(&self, cx: &Context, pacer: &mut Pacer) -> Time {
-        let slot_of = |index| cx.view.disk(self.disk).map(|disk| disk.slot_of(index));
-        let (slot, bytes) = match self.step {
-            Step::List { slot, .. } => (Some(slot), LOOK_BYTES),
-            Step::FindBlocks { index } => (slot_of(index), LOOK_BYTES),
-            Step::Copy { index, range } => (slot_of(index), COPY_OVERHEAD_BYTES + range.bytes() as u64),
+    fn book(&self, cx: &Context, pacer: &mut Pacer, bytes: u64) -> Time {
+        let slot = match self.step {
+            Step::List { slot, .. } => Some(slot),
+            Step::FindBlocks { index } | Step::Copy { index, .. } => {
+                cx.view.disk(self.disk).map(|disk| disk.slot_of(index))
+            }
         };
         let drives =
             slot.and_then(|slot| cx.view.slot(slot)).into_iter().flat_map(|slot| slot.all_replicas());

@@ -86,6 +86,11 @@ impl Survey {
         None
     }
 
+    /// The most digests that one replica has sent.
+    pub fn listed_objects(&self) -> usize {
+        self.pages.iter().map(|(_, page)| page.objects.len()).max().unwrap_or(0)
+    }
+
     /// An object is settled if its digest is equal on a quorum, and on every replica that has it.
     fn unsettled_objects(&self) -> IndexPage {
         let next = self.pages.iter().filter_map(|(_, page)| page.next).min();
