@@ -57,3 +57,17 @@ Status warns with `ZONES_ASSUMED` while a virtual node has its default zone, and
 The same trial showed a VM without a hardware clock running unguarded against reverts, with nothing said. Status now names it in `REVERTS_UNGUARDED`. That is no warning, since some hypervisors offer no such clock.
 
 `as_root_virtual_machines_that_name_no_zone_are_not_said_to_have_three_copies_and_a_fourth_is_refused` shows all three.
+
+## Refusals in place of warnings
+
+A review of the known issues noted that two cases which a node can see only gave a warning: a virtual node without a zone among the first three, and a second zone on a host that has a node. `init` and `join` now refuse both, and the quick start names its zones.
+The table above was right that names could not place a copy better among three zones. But an operator who must name the physical host finds out that there is only one.
+
+`node zone` could make the second case too. A refusal there would leave no way to move a host with two nodes, since the command takes one. So from format 5 the nodes of one host that share a zone change it together. A host that spans zones can still be mended node by node.
+
+The cost is one option in a virtual machine. A trial in containers of one kernel now moves a whole zone at each `node zone`.
+
+What remains is the operator's word. Take two virtual machines with two zones, once on one physical host and once on two. Each node reads the same bytes in both runs, and the second run must be accepted.
+A node also cannot see at its `join` that another container shares its kernel, or that a second node of its host is joining at that moment. Status then warns, once both run.
+
+Tests: `as_root_a_virtual_machine_must_name_its_zone_and_status_names_one_that_an_earlier_release_let_in`, `as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own`, `the_nodes_of_one_host_change_their_zone_together`.

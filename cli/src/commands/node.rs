@@ -56,7 +56,7 @@ pub(crate) enum Command {
         /// In percent of what its drives' size would give it
         weight: u32,
     },
-    /// Move a node to another zone
+    /// Move a node to another zone, with the other nodes of its host
     Zone {
         #[command(flatten)]
         change: Change,

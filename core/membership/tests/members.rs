@@ -158,6 +158,21 @@ fn the_nodes_of_one_host_share_a_zone_and_status_warns_if_they_are_told_not_to()
 }
 
 #[test]
+fn the_nodes_of_one_host_change_their_zone_together() {
+    let mut cluster = Cluster::new(6, 3).with_disks(1);
+    let arrival = Arrival { address: "n1:7402".into(), ..cluster.arrival("second", "") };
+    cluster.arrive(arrival).unwrap();
+    cluster.settle();
+
+    cluster.command(Command::SetZone { node: id("n1"), zone: "z4".into() }).unwrap();
+
+    let moved = cluster.state.members().filter(|(_, it)| it.zone == "z4").map(|(_, it)| it.name.clone());
+    let mut moved = Vec::from_iter(moved);
+    moved.sort();
+    assert_eq!(moved, ["n1", "second"]);
+}
+
+#[test]
 fn late_news_of_an_earlier_absence_changes_nothing() {
     let mut cluster = Cluster::new(9, 3);
     let gone = cluster.departure("n1");

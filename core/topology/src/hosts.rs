@@ -1,12 +1,33 @@
 //! Which nodes share a host, and so fail together whatever their zones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
+use paddock_state_base::{Feature, Format};
 use paddock_types::NodeId;
 
 use crate::{Member, MemberState, Session, Topology};
 
+/// The nodes of one host change their zone together.
+const HOSTS_KEEP_ONE_ZONE: Feature = Feature::since(Format::FIFTH);
+
 impl Topology {
+    /// The nodes that go along if this one changes its zone, itself included: those of its host that share its zone. So
+    /// no such change gives a host a further zone. Loopback addresses stand for the hosts of a trial on one machine.
+    pub(crate) fn rezoned_with(&self, node: NodeId) -> Vec<NodeId> {
+        let is_trial = |it: &Member| it.address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        let Some(member) = self.member(node).filter(|it| self.has(HOSTS_KEEP_ONE_ZONE) && !is_trial(it)) else {
+            return vec![node];
+        };
+        let (address, kernel) = (member.host(), self.boot_id_of(node, member.session));
+        let shares_host = |id, it: &Member| {
+            (address.is_some() && it.host() == address)
+                || (kernel.is_some() && self.boot_id_of(id, it.session) == kernel)
+        };
+        let goes_along = |&(id, it): &(NodeId, &Member)| id == node || (it.zone == member.zone && shares_host(id, it));
+        self.members().filter(goes_along).map(|(id, _)| id).collect()
+    }
+
     /// The nodes whose host has nodes in several zones. A slot can have two copies on such a host, or all three.
     ///
     /// Nodes share a host if they have one IP address, or run under one kernel.

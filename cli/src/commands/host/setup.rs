@@ -163,7 +163,9 @@ impl Init {
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential =
             authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
-        let zone = zone::choose(name, &node, &Default::default())?;
+        let zone = zone::choose(name, &node, &Default::default(), |option, problem| {
+            problem.next(format!("run this again, and add {option}"))
+        })?;
         let node = NodeConfig { authority: Some("authority.pem".into()), zone, ..node };
         let trusts_whole_copies = whole_copies == WholeCopies::Accept;
         let whole_copies_after = trusts_whole_copies.then_some(WHOLE_COPIES_DELAY);
@@ -339,8 +341,7 @@ impl Host {
             ))
         };
         let place = |node: NodeConfig| {
-            let zone = zone::choose(name, &node, &zones)
-                .map_err(|it| retry_with("the name of that physical host or of its rack: --zone ZONE", it))?;
+            let zone = zone::choose(name, &node, &zones, retry_with)?;
             let pool = pool::choose(name, pool, &pools).map_err(|it| retry_with("--pool POOL", it))?;
             Outcome::Ok(NodeConfig { zone, pool, ..node })
         };

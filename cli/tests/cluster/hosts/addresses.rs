@@ -7,7 +7,7 @@ use std::process::Command;
 use paddock_admin_types::Node;
 use paddock_daemon::Config;
 
-use super::{Site, enter_a_network, free_address, join_gateway, node_arguments};
+use super::{Site, enter_a_network, enter_a_network_of_containers, free_address, join_gateway, node_arguments};
 use crate::rig::{PADDOCK, succeed, until};
 
 #[test]
@@ -119,28 +119,31 @@ fn a_node_that_joins_with_a_mistyped_zone_is_told_that_it_is_new() {
 #[test]
 fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own() {
     enter_a_network_of_three_addresses();
-    let mut site = Site::founded_at(address(1), |_| ());
+    let mut site = Site::founded_at(address(1), |init| _ = init.args(["--zone", "n1"]));
     site.start("node", "n1");
     let token = site.run("token create");
     until("n1 is up", || site.status().nodes.up == 1);
 
     site.run_with(&token, &format!("join node {}", node_arguments("n2", address(2))));
-    let third = site.feed(&token, &format!("join node --zone other {}", node_arguments("n3", address(3))));
+    let third = format!("join node {}", node_arguments("n3", address(3)));
+    let said = site.refusal(&token, &format!("{third} --zone other"));
 
-    assert!(String::from_utf8_lossy(&third.stderr).contains("several copies"));
+    assert!(said.contains("several copies"), "{said}");
+    site.run(&format!("{third} {}", &said.trim_end()[said.find("--zone").unwrap()..]));
     site.start("node", "n2");
     site.start("node", "n3");
     until("all are up", || site.status().nodes.up == 3);
-    let nodes: Vec<Node> = serde_json::from_str(&site.run("node list --json")).unwrap();
-    assert_eq!(Vec::from_iter(nodes.iter().map(|node| &node.zone)), ["n1", "n1", "other"]);
-    until("status names the host's nodes", || {
-        site.status()
-            .exceptions
-            .iter()
-            .any(|it| it.code == "HOST_SPANS_ZONES" && it.names == ["n1", "n2", "n3"])
+    let zones = || {
+        let nodes: Vec<Node> = serde_json::from_str(&site.run("node list --json")).unwrap();
+        Vec::from_iter(nodes.into_iter().map(|node| node.zone))
+    };
+    assert_eq!(zones(), ["n1"; 3]);
+    until("the nodes have said that they share a kernel, and so move together", || {
+        site.run("node zone n3 other");
+        let is_together = zones() == ["other"; 3];
+        site.run("node zone n3 n1");
+        is_together
     });
-    site.run("node zone n3 n1");
-    assert!(site.status().exceptions.iter().all(|it| it.code != "HOST_SPANS_ZONES"));
 }
 
 #[test]
@@ -150,8 +153,8 @@ fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own()
 }
 
 fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {
-    enter_a_network_of_three_addresses();
-    grow_to_three_zones(Site::founded_at(address(1), |_| ()), added_uptimes)
+    enter_a_network_of_containers();
+    grow_to_three_zones(Site::founded_at(address(1), |init| _ = init.args(["--zone", "n1"])), added_uptimes)
 }
 
 fn grow_to_three_zones(mut site: Site, added_uptimes: [u32; 3]) -> Site {

@@ -253,6 +253,13 @@ fn enter_a_network() {
     succeed(Command::new("ip").args(["link", "set", "lo", "up"]));
 }
 
+/// The same, with all of 10.0.0.0/24. As among containers, no address there counts as another's host's.
+fn enter_a_network_of_containers() {
+    enter_a_network();
+    let script = "ip address add 10.0.1.1/32 dev lo && ip route add local 10.0.0.0/24 dev lo src 10.0.1.1";
+    succeed(Command::new("sh").args(["-c", script]));
+}
+
 /// On a loopback address of its own, so that nobody takes the port before the node does.
 fn free_address() -> SocketAddr {
     // Two nodes on one address would share a zone.

@@ -63,7 +63,7 @@ fn as_root_a_service_is_given_drives_while_it_runs_and_no_other_device() {
     let hosts = with_the_package(1);
     let host = &hosts.all[0];
     let has_drives = |count: &str| until(count, || host.run("paddock status").contains(count));
-    host.run("paddock init --address 10.0.0.1 --capacity 1G");
+    host.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     host.run(&format!(
         "mknod -m 600 /dev/new b {}; mknod -m 600 /dev/other b {}",
         device.numbers(),
@@ -96,7 +96,7 @@ fn as_root_a_node_waits_for_its_drive_s_mount_even_under_home() {
     host.run(
         "mkdir drive && touch appeared && systemctl daemon-reload && systemctl start home-paddock.mount",
     );
-    host.run("paddock init --address 10.0.0.1 --capacity 1G --data /home/paddock");
+    host.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G --data /home/paddock");
 
     host.run("systemctl stop paddock-node home-paddock.mount && rm appeared");
     host.run("systemctl start --no-block home-paddock.mount paddock-node");
@@ -113,7 +113,7 @@ fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
     let host = &hosts.all[0];
     let process_after =
         |line: &str| host.run(&format!("{line} >&2 && systemctl show --property MainPID paddock-node"));
-    let running = process_after("paddock init --address 10.0.0.1 --capacity 1G");
+    let running = process_after("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     assert_eq!(process_after("dpkg --install paddock.deb"), running);
     host.run("systemctl stop paddock-node");
 
@@ -125,10 +125,10 @@ fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
 fn as_root_an_upgrade_keeps_a_guest_s_connection_and_a_gateway_that_hangs_is_replaced() {
     let hosts = with_the_package(4);
     let [first, nodes @ .., host] = &hosts.all[..] else { unreachable!() };
-    first.run("paddock init --address 10.0.0.1 --capacity 1G");
+    first.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     for (node, number) in nodes.iter().zip(2..) {
         let token = first.run("paddock token create");
-        node.run_with(&format!("paddock join node --address 10.0.0.{number} --capacity 1G"), &token);
+        node.run_with(&format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"), &token);
     }
     host.run_with("paddock join gateway", &first.run("paddock token create --role gateway"));
     first.run("paddock wait --timeout 100s && paddock disk create vm-1 4M");
@@ -165,7 +165,7 @@ fn as_root_an_upgrade_keeps_a_guest_s_connection_and_a_gateway_that_hangs_is_rep
 fn as_root_a_first_node_that_can_keep_no_notes_founds_its_cluster_as_a_service() {
     let hosts = with_the_package(1);
     let host = &hosts.all[0];
-    host.run("PADDOCK_VOLATILE=/nonexistent paddock init --address 10.0.0.1 --capacity 1G");
+    host.run("PADDOCK_VOLATILE=/nonexistent paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     host.run("paddock token create && ! ls -d /dev/shm/paddock-founder-*");
 }
 
@@ -173,10 +173,10 @@ fn as_root_a_first_node_that_can_keep_no_notes_founds_its_cluster_as_a_service()
 fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_the_keeper_are_killed() {
     let hosts = with_the_package(3);
     let host = &hosts.all[0];
-    host.run("paddock init --address 10.0.0.1 --capacity 1G");
+    host.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     for (other, number) in hosts.all[1..].iter().zip(2..) {
         let token = host.run("paddock token create");
-        other.run_with(&format!("paddock join node --address 10.0.0.{number} --capacity 1G"), &token);
+        other.run_with(&format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"), &token);
     }
     host.run("sed -i '/^.nbd.$/a vhost_folder = \"/run/paddock/vhost\"' /etc/paddock/node.toml");
     host.run("systemctl restart paddock-node && paddock wait --timeout 100s");

@@ -255,7 +255,7 @@ impl Change<'_> {
             self.put_out(node, "left for good");
         } else {
             let action = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
-            self.reconfigure(node, action, |member| member.intent = intent)?;
+            self.reconfigure(&[node], action, |member| member.intent = intent)?;
         }
         self.state.members.update(node, |member| match intent {
             Intent::Remove => member.removed_serial = member.removed_serial.max(serial),
@@ -280,35 +280,44 @@ impl Change<'_> {
 
     pub(super) fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
         check_weight(weight)?;
-        self.reconfigure(node, "changed weight", |member| member.weight = weight)
+        self.reconfigure(&[node], "changed weight", |member| member.weight = weight)
     }
 
     pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
         self.member(node)?;
-        if self.state.would_share_zone_with_stand_in(node, zone) {
+        let nodes = self.state.rezoned_with(node);
+        if let Some(&node) = nodes.iter().find(|&&it| self.state.would_share_zone_with_stand_in(it, zone)) {
             return Err(Refusal::StandInSharesZone { node: self.state.name_of(node), zone: zone.into() });
         }
-        self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
+        self.reconfigure(&nodes, "changed zone", |member| zone.clone_into(&mut member.zone))?;
         self.state.find_zone_conflicts();
         Ok(())
     }
 
+    /// Changes all the nodes, or none.
     pub(super) fn reconfigure(
         &mut self,
-        node: NodeId,
+        nodes: &[NodeId],
         action: &'static str,
-        change: impl FnOnce(&mut Member),
+        change: impl Fn(&mut Member),
     ) -> Outcome {
-        let pool = self.member(node)?.pool;
         let mut members = self.state.members.clone();
-        members.update(node, change);
-        let zones = members.placement().zones(pool);
-        if zones < self.state.zones_in(pool).min(SEATS) && self.state.slots_in(pool).next().is_some() {
-            return Err(self.state.too_few_zones(pool, zones));
+        for &node in nodes {
+            members.update(node, &change);
         }
-        if members.get(node) != self.state.member(node) {
+        for &node in nodes {
+            let pool = self.member(node)?.pool;
+            let zones = members.placement().zones(pool);
+            if zones < self.state.zones_in(pool).min(SEATS) && self.state.slots_in(pool).next().is_some() {
+                return Err(self.state.too_few_zones(pool, zones));
+            }
+        }
+        let changed = Vec::from_iter(nodes.iter().filter(|&&it| members.get(it) != self.state.member(it)));
+        if !changed.is_empty() {
             self.state.members = members;
+        }
+        for &node in changed {
             self.cause(node, action);
         }
         Ok(())

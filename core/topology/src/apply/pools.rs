@@ -39,7 +39,7 @@ impl Change<'_> {
         }
         // A later pool may get the same slots, and must not inherit these records.
         for node in nodes {
-            self.reconfigure(node, "changed pool", |member| member.pool = PoolId::DEFAULT)?;
+            self.reconfigure(&[node], "changed pool", |member| member.pool = PoolId::DEFAULT)?;
         }
         self.state.pools.remove(&pool);
         Ok(())
@@ -54,6 +54,6 @@ impl Change<'_> {
         if is_incoming || self.state.host_slot_count(node) > 0 || self.state.host_stand_in_count(node) > 0 {
             return Err(Refusal::NodeHasSlots { name: self.state.name_of(node) });
         }
-        self.reconfigure(node, "changed pool", |member| member.pool = pool)
+        self.reconfigure(&[node], "changed pool", |member| member.pool = pool)
     }
 }
