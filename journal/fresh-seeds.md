@@ -588,7 +588,7 @@ None of the five is a loss or a wrong answer. Three are new bugs, which were fou
 
 | Seed | What its trace shows | Verdict |
 | --- | --- | --- |
-| 710006892 | A gateway's old process sends a heartbeat just as its successor starts. A voter's reply has that heartbeat's number, which is one ahead of the clock's milliseconds, and the successor stops as reverted. | [A new bug](../docs/known-issues/hangs/successor-takes-itself-for-reverted.md). A successor begins its count at its clock. We infer that the reply reached it before its own first heartbeat had raised that count. |
+| 710006892 | A gateway's old process sends a heartbeat just as its successor starts. A voter's reply has that heartbeat's number, which is one ahead of the clock's milliseconds, and the successor stops as reverted. | [A new bug](bugs/successor-takes-itself-for-reverted.md). A successor begins its count at its clock. We infer that the reply reached it before its own first heartbeat had raised that count. |
 | 710013141 | `n1/1` is being removed. After `accept-loss`, one slot has seats on both `n1/1` and `n1/3`. The leader moves the seat of `n1/3`, and never opens a move for `n1/1`. | [A new bug](../docs/known-issues/hangs/drive-removal-never-ends.md). By reading, `Batch::try_open` takes the first outgoing replica that fits, and no new scan follows. It should prefer a drive that is no target. |
 | 710013474 | A guest that has migrated in reconnects as the format rises. The gateway's report is made in format 3 and applied in format 4. Every later open is refused as a loaded guest. | [A new bug](../docs/known-issues/hangs/guest-reconnects-as-the-format-rises.md). By reading, that report records `LatestClient::Other`, where it should leave `Unknown`. |
 | 710015589 | `accept-loss` is run for one slot while a node is out. Its drive stays out, the trial hangs another node, and requests wait in three slots that had only two replicas. | The check's own, like 710000092. The check is unchanged. |

@@ -161,3 +161,34 @@ impl Liveness {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::Session;
+    use paddock_types::ClusterId;
+
+    use super::*;
+    use crate::{Config, Role, Tuning};
+
+    #[test]
+    fn a_successor_remembers_all_that_its_predecessor_sent_in_the_millisecond_of_its_start() {
+        let config = Config {
+            cluster: ClusterId(1),
+            name: "g1".into(),
+            role: Role::Gateway,
+            session: Session(7),
+            serial: 1,
+            contacts: Vec::new(),
+            tuning: Tuning::default(),
+        };
+        let (mut old, now) = (Liveness::new(&config, Time::ZERO), Time::from_micros(5_000_000));
+        for _ in 0..3 {
+            old.send_heartbeats(now, &[], &[]);
+        }
+        let last = old.trail.last().unwrap();
+        let heard = Progress { heartbeats: old.heartbeats, last, ..Progress::default() };
+
+        assert!(Liveness::new(&config, now).remembers(&heard));
+        assert!(!Liveness::new(&config, Time::from_micros(4_000_000)).remembers(&heard));
+    }
+}

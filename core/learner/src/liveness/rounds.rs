@@ -10,11 +10,13 @@ use super::{
     HeartbeatNote, Incarnation, Liveness, LivenessOutput, LivenessUpdate, Note, Timing, heartbeat_interval,
 };
 
-/// A gateway's heartbeats are numbered by its clock, since it sends less than one a millisecond. Its successor has the same
-/// session and a clock that is further on, and so seems to have forgotten only those that a revert has taken.
-pub(super) fn least_number(sender: Peer, now: Time) -> u64 {
+/// The number of a process's latest heartbeat, once it has sent `count`.
+///
+/// A gateway's heartbeats are numbered by its clock alone, so two may share a number. Its successor has the same session and
+/// a clock that is not behind, and so seems to have forgotten only those that a revert has taken.
+pub(super) fn number(sender: Peer, now: Time, count: u64) -> u64 {
     match sender {
-        Peer::Node(_) => 0,
+        Peer::Node(_) => count,
         Peer::Gateway(_) => now.as_micros() / 1000,
     }
 }
@@ -138,7 +140,7 @@ impl Liveness {
             quiet: self.quiet.listed(),
             ..self.report.clone()
         };
-        self.heartbeats = least_number(self.me, now).max(self.heartbeats + 1);
+        self.heartbeats = number(self.me, now, self.heartbeats + 1);
         self.watermarks.raise_to(&report.stores.map(|store| store.watermark));
         let commits = report.stores.values().map(|store| store.watermark.commits).fold(0, u64::wrapping_add);
         self.trail.extend(now, commits, self.lease.until());

@@ -94,9 +94,15 @@ impl Gateways {
         // A successor would wait for the voters too, and could not say so.
         self.pool.check_voters()?;
         let front_ends = self.front_ends.lock().expect("a panic ends the process");
-        let mut successor = Successor::start(program, &self.handle).map_err(Failure::Spawn)?;
+        // The voters take a heartbeat that seems older than its session's last for a revert, so the new clock must not be behind.
+        let (clock, session) = (self.handle.clock(), self.handle.0.plane.session);
+        let first_reading = clock.now() + START_TIMEOUT;
+        let mut successor = Successor::start(program, session, first_reading).map_err(Failure::Spawn)?;
         let name =
             successor.channel.receive::<String>(Some(START_TIMEOUT)).map_err(|it| successor.failure(&it))?;
+        if clock.now() > first_reading {
+            return Err(successor.failure(&ErrorKind::WouldBlock.into()));
+        }
         self.handle.0.plane.request(ControlRequest::Resubscribe);
         if name != self.handle.name() {
             return Err(Failure::Successor(format!("has the credential of another gateway, {name}")));
@@ -149,10 +155,8 @@ impl Gateways {
 }
 
 impl Successor {
-    fn start(program: &OsStr, handle: &Handle) -> io::Result<Self> {
-        // The voters drop a heartbeat that seems older than its session's last, so the new clock must not be behind.
-        let clock = handle.0.plane.clock.now() + START_TIMEOUT;
-        let identity = format!("{} {}", handle.0.plane.session.0, clock.as_micros());
+    fn start(program: &OsStr, session: Session, first_reading: Time) -> io::Result<Self> {
+        let identity = format!("{} {}", session.0, first_reading.as_micros());
         let (mine, its) = UnixStream::pair()?;
         let mut command = Command::new(program);
         command.args(env::args_os().skip(1)).env(VARIABLE, identity).stdin(OwnedFd::from(its));
