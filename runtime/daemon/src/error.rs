@@ -60,7 +60,7 @@ pub enum DaemonError {
     NoNodeKey(PathBuf),
     #[error(
         "this virtual machine's hardware clock has jumped, so the node stops\n  \
-         cause: the machine was paused, copied, or reverted to a snapshot, and may have forgotten writes\n  \
+         cause: the machine was paused, copied, migrated, or reverted to a snapshot, and may have forgotten writes\n  \
          next:  start the node again; it then verifies its data, as after a loss of power"
     )]
     ClockJumped,

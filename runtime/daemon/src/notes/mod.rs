@@ -31,6 +31,7 @@ pub use self::folder::{give_to, is_in_memory, new_folder, path_for_drive, paths,
 pub(crate) use self::heard::HeardNotes;
 pub(crate) use self::trail::TrailNote;
 use crate::DaemonError;
+use crate::host_clocks::{self, Clocks};
 
 /// The first drive's watermark, and behind it the trail of the heartbeats.
 const STORE: &str = "store.watermark";
@@ -69,13 +70,13 @@ impl Notes {
     /// The node runs without notes if it has no usable `folder`. Fails if that would leave older notes behind, or if
     /// another process of the node has them.
     pub(crate) fn open(folder: Option<&Path>, credential: &Credential) -> Result<Self, DaemonError> {
-        Self::open_with(folder, credential, clock::lead_of_this_host())
+        Self::open_with(folder, credential, host_clocks::of_host(Path::new("/")))
     }
 
     fn open_with(
         folder: Option<&Path>,
         credential: &Credential,
-        lead: clock::Lead,
+        clocks: Clocks,
     ) -> Result<Self, DaemonError> {
         let folder = folder.map(Folder::lock).transpose()?.flatten().map(Arc::new);
         let open = |name| Note::open(folder.clone(), name);
@@ -87,7 +88,7 @@ impl Notes {
             store.empty()?;
         }
         // What a voter has heard stays true.
-        let clock = ClockGuard::open(open(CLOCK)?, lead, || store.empty().and_then(|()| voter.empty()))?;
+        let clock = ClockGuard::open(open(CLOCK)?, clocks, || store.empty().and_then(|()| voter.empty()))?;
         Ok(Self {
             clock,
             trail: TrailNote::new(Arc::clone(&store)),

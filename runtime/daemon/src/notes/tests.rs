@@ -44,7 +44,10 @@ impl Host {
         Notes::open_with(
             Some(&self.folder()),
             &self.credential,
-            Box::new(move || Some(lead.load(Ordering::Relaxed)).filter(|&it| it != UNREADABLE_CLOCK)),
+            Box::new(move || host_clocks::Reading {
+                lead: Some(lead.load(Ordering::Relaxed)).filter(|&it| it != UNREADABLE_CLOCK),
+                marker: None,
+            }),
         )
     }
 
