@@ -46,7 +46,7 @@ pub enum Exit {
     #[error(
         "the cluster has heard more from this process than it remembers, so it stops\n  \
          cause: its host was reverted to a snapshot together with its memory\n  \
-         next:  start it again; a node then rebuilds its data from the other replicas"
+         next:  start it again; a node then rebuilds its data, and a gateway admits no client until the host's reboot"
     )]
     Reverted,
     #[error(

@@ -18,7 +18,7 @@ pub type Ordered = Pin<Box<dyn Future<Output = bool> + Send>>;
 /// A process's session with the cluster.
 ///
 /// Whoever implements this follows the consensus log and sends heartbeats, on threads of its own, so that a
-/// busy worker never looks like a failed process. No method may block, since the workers call them.
+/// busy worker never looks like a failed process. The workers call these methods, so only one may block.
 pub trait Environment: Send + Sync {
     /// The gateway's name and session, under which all workers attach disks.
     fn attachment(&self) -> GatewayProcess;
@@ -40,6 +40,10 @@ pub trait Environment: Send + Sync {
     /// Takes one worker's latest statistics. Heartbeats carry the sum over all workers. `as_of` is as in
     /// [`Reports::set_gateway`](paddock_process::Reports::set_gateway).
     fn report(&self, worker: usize, report: GatewayReport, as_of: Time);
+
+    /// Blocks while the host may just have been reverted together with its memory. It may take a tenth of a millisecond
+    /// to find that out.
+    fn rule_out_revert(&self) {}
 
     /// Starts a thread for workers. The process decides what a panic there leads to, and may read `stopwatch` to
     /// notice a thread that hangs.

@@ -23,6 +23,8 @@ const TELL_OF_LOSSES_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Router {
     pub(crate) links: Links,
+    /// The thread clears this.
+    pub(crate) has_lost_link: bool,
     threads: Arc<Threads>,
     /// If there are any, they send all the requests of this thread's workers.
     carriers: Vec<Carrier>,
@@ -54,7 +56,7 @@ impl Router {
     pub(crate) fn new(links: Links, threads: Arc<Threads>) -> Self {
         let senders = Vec::from_iter(threads.workers.iter().map(|_| Sender::default()));
         let worker_bits = senders.len().next_power_of_two().ilog2();
-        Self { links, threads, carriers: Vec::new(), carrier_of: BTreeMap::new(), senders, worker_bits }
+        Self { links, has_lost_link: false, threads, carriers: Vec::new(), carrier_of: BTreeMap::new(), senders, worker_bits }
     }
 
     pub(crate) fn use_carriers(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {
@@ -100,6 +102,7 @@ impl Router {
                     Err(error) => tracing::warn!(drive = %from, "ignored a reply: {error}"),
                 },
                 LinkEvent::Down(drive) => {
+                    self.has_lost_link = true;
                     for (worker, sender) in self.senders.iter_mut().enumerate() {
                         let elsewhere = deliver(worker, Arrival::Down(drive));
                         sender.arrivals.extend(elsewhere.filter(|_| now < sender.may_lose_until));

@@ -22,6 +22,8 @@ use crate::worker::Worker;
 const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
 /// Long, so that a guest that wakes after a pause does not have to wait for TLS handshakes.
 const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A revert of the host breaks the links that were in use. The others are caught by a check at least this often.
+const REVERT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Thread {
     index: usize,
@@ -70,9 +72,16 @@ impl Thread {
     pub(crate) fn run(mut self, stopwatch: &Stopwatch) {
         let mut events = Events::with_capacity(1024);
         let mut ended = self.clock.now();
+        let mut revert_check_due = ended;
         while !self.has_ended {
             self.wait(&mut events, ended);
-            let began = self.clock.now();
+            let mut began = self.clock.now();
+            // A new link needs several turns, so nothing has passed over it yet.
+            if mem::take(&mut self.router.has_lost_link) || began >= revert_check_due {
+                self.threads.environment.rule_out_revert();
+                began = self.clock.now();
+                revert_check_due = began + REVERT_CHECK_INTERVAL;
+            }
             let mut now = began;
             stopwatch.start(now);
             // This comes first, so that a request after a pause goes through no carrier that is no longer needed.

@@ -143,6 +143,7 @@ impl<M: ControlMachine> LivenessThread<M> {
                     }
                 }
                 LivenessEffect::Answered(answered) => {
+                    *self.plane.answered.lock().expect("nothing panics under this lock") = answered.heartbeat;
                     if let Some(node) = &self.plane.node {
                         node.heartbeat_answered(answered);
                     }

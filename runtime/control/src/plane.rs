@@ -14,7 +14,7 @@ use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
     ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl, ToLiveness,
 };
-use paddock_types::{Answered, DriveId, Epoch, GatewayId, Position, Time};
+use paddock_types::{Hastened, Peer, Answered, DriveId, Epoch, GatewayId, Position, Time};
 use tokio::sync::{oneshot, watch};
 
 use crate::control::ControlInput;
@@ -35,6 +35,8 @@ pub struct ControlPlane<M: ControlMachine> {
     pub(crate) node: Option<Box<dyn NodeDriver<M>>>,
     pub(crate) control: Arc<LoopHandle<ControlInput<M>>>,
     pub(crate) liveness: Arc<LoopHandle<LivenessInput>>,
+    pub(crate) answered: Mutex<Time>,
+    peer: Peer,
     reports: Mutex<Reports>,
 }
 
@@ -108,6 +110,8 @@ impl<M: ControlMachine> ControlPlane<M> {
             node,
             control: control_loop.handle(),
             liveness: liveness_loop.handle(),
+            answered: Mutex::default(),
+            peer: config.peer(),
             reports: Mutex::default(),
         });
         let control = ControlThread::new(Arc::clone(&plane), task, control_loop)?;
@@ -141,6 +145,15 @@ impl<M: ControlMachine> ControlPlane<M> {
     /// The input is dropped if the liveness thread's mailbox is full.
     pub fn tell_liveness(&self, input: ToLiveness) {
         self.liveness.mailbox.offer(LivenessInput::Task(input));
+    }
+
+    /// When the latest heartbeat was sent that a majority of the grantors has answered.
+    pub fn answered_heartbeat(&self) -> Time {
+        *self.answered.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn hasten_heartbeat(&self) {
+        self.tell_liveness(ToLiveness::HeartbeatWanted { peer: self.peer, kind: Hastened::Heartbeat });
     }
 
     /// Proposes an event. The future resolves, however long that takes, once the event is in the log and its view has

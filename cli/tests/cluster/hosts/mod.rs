@@ -8,6 +8,7 @@ mod reboots;
 mod rehearsals;
 mod reinstalls;
 mod requests;
+mod reverted_gateways;
 mod revocation;
 mod rogue;
 mod security;

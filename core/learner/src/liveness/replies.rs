@@ -113,7 +113,7 @@ impl Liveness {
         let before = self.answered;
         self.answered.heartbeat = heartbeat.unwrap_or(before.heartbeat);
         self.answered.check = check.unwrap_or(before.check);
-        if self.answered != before && matches!(self.me, Peer::Node(_)) {
+        if self.answered != before {
             self.outputs.push_back(LivenessOutput::Answered(self.answered));
         }
     }

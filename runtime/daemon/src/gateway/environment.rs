@@ -9,9 +9,10 @@ use paddock_membership::{Event, GatewayProcess, GatewayReport};
 use paddock_net::Endpoint;
 use paddock_process::ControlRequest;
 
+use super::reverts::Guard;
 use crate::Handle;
 
-pub(super) struct DaemonEnvironment(pub(super) Handle);
+pub(super) struct DaemonEnvironment(pub(super) Handle, pub(super) Guard);
 
 impl Environment for DaemonEnvironment {
     fn attachment(&self) -> GatewayProcess {
@@ -40,6 +41,10 @@ impl Environment for DaemonEnvironment {
 
     fn report(&self, worker: usize, report: GatewayReport, as_of: Time) {
         self.0.0.plane.report(worker, report, as_of);
+    }
+
+    fn rule_out_revert(&self) {
+        self.1.await_answer_to_jump(&self.0.0);
     }
 
     fn spawn_thread(

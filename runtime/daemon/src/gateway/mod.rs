@@ -6,6 +6,7 @@ mod config;
 mod environment;
 mod front_end;
 mod operator;
+pub(crate) mod reverts;
 pub(crate) mod succession;
 
 use std::io;
@@ -45,13 +46,17 @@ pub enum GatewayError {
     Nvme(#[from] paddock_frontend_nvme::StartError),
     #[error(transparent)]
     Vhost(#[from] paddock_frontend_vhost::StartError),
+    #[error(transparent)]
+    Reverted(#[from] reverts::HostReverted),
     #[error("cannot start the gateway's threads: {0}")]
     Start(#[from] io::Error),
 }
 
 impl Gateways {
     fn pool(config: &Config, handle: &Handle) -> Arc<WorkerPool> {
-        let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.nbd.pool()));
+        let environment = Arc::new(DaemonEnvironment(handle.clone(), reverts::Guard::new()));
+        let pool = Arc::new(WorkerPool::new(environment.clone(), config.nbd.pool()));
+        tokio::spawn(async move { environment.1.keep_reading(&environment.0.0).await });
         handle.metrics().register_collector(pool.metrics());
         if handle.0.config.disk_metrics {
             handle.metrics().register_collector(pool.disk_metrics(handle.name()));
