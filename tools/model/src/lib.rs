@@ -20,6 +20,7 @@ pub mod one_writer;
 mod resync;
 pub mod revert_checks;
 pub mod reverted_gateway;
+pub mod saved_guests;
 mod search;
 pub mod silence;
 pub mod succession;
