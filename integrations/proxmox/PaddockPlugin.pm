@@ -21,6 +21,8 @@ use base qw(PVE::Storage::Plugin);
 my $BASE = 'template.base';
 # Has a link to the device of each disk that is mapped on this host.
 my $MAPPED = '/run/paddock-proxmox';
+# Has a link for each disk that was activated here to wake a VM. It says which client had the disk's token last.
+our $WAKING = '/run/paddock-proxmox-waking';
 my $STREAM = 'raw+size';
 # How long a start waits for the gateway of a disk's last host to return, or for that host's hold to end.
 our $HOLD_SECONDS = 60;
@@ -177,7 +179,8 @@ my sub is_hibernated ($disk, %texts) {
 #
 # A disk has a token from its activation to its deactivation, and keeps it while its VM is hibernated. Proxmox tells a
 # storage nothing of a hibernation, so the token must be there before one. Nobody can change the disk without using or
-# ending the token, and the gateway lets a saved guest in only with a token that a hypervisor was the last to use.
+# ending the token. So a VM may wake if the token's latest client was a hypervisor that has quit, unless that had itself
+# been woken from the same memory.
 
 my sub is_ours ($attachment) { $attachment->{token} && $attachment->{label} =~ /^$LABEL\b/ }
 
@@ -197,14 +200,14 @@ my sub end_tokens ($scfg, $disk, @tokens) {
 }
 
 # A QEMU that has just ended may still be listed for a moment.
-my sub release ($scfg, $disk) {
+my sub settled_tokens ($scfg, $disk) {
     my @tokens;
     for (1 .. 10) {
         @tokens = tokens($scfg, $disk);
         last if !any { is_here($_) && !$_->{idle} } @tokens;
         sleep(0.2);
     }
-    end_tokens($scfg, $disk, @tokens);
+    return @tokens;
 }
 
 my sub with_token ($scfg, $export) {
@@ -434,7 +437,7 @@ my sub admit_loaded_guest ($scfg, $disk) {
     eval { paddock($scfg, qw(disk admit), $disk) };
 }
 
-# The gateway lets the VM in if the disk is as it left it, and otherwise says why not.
+# Has the gateway let the VM in if the disk is as it left it. Otherwise the gateway says why not.
 my sub prepare_waking ($scfg, $disk, %texts) {
     my ($host, $mention) = (PVE::INotify::nodename(), mention_of($disk));
     # Proxmox does not say which guest it starts, and another one would get the same token.
@@ -443,13 +446,32 @@ my sub prepare_waking ($scfg, $disk, %texts) {
         . "names it; see @guests\n"
         if @guests > 1 || index($guests[0], "$HOSTS/$host/") != 0;
 
+    my $old = first { $_->{role} eq 'writer' } settled_tokens($scfg, $disk);
+    my $fits = $old && $old->{idle} && $old->{ran_guest};
+    # A backup's hypervisor, which writes nothing, would otherwise make the token look sound again.
+    end_tokens($scfg, $disk, $old) if $old && !$fits && $old->{may_have_written};
     my @tokens = tokens($scfg, $disk);
-    return if @tokens == 1 && is_here($tokens[0]);
-    # The standby takes over when the old token ends, so the disk is never free.
-    my $old = first { $_->{role} eq 'writer' } @tokens;
-    paddock($scfg, token_command(), $old ? ('--standby', "--from=$old->{host}" =~ /(.+)/) : (), $disk);
-    end_tokens($scfg, $disk, grep { !is_here($_) } @tokens);
-    admit_loaded_guest($scfg, $disk) if $old && $old->{idle} && $old->{ran_guest};
+    if (@tokens != 1 || !is_here($tokens[0])) {
+        # The standby takes over when the old token ends, so the disk is never free.
+        $old = first { $_->{role} eq 'writer' } @tokens;
+        paddock($scfg, token_command(), $old ? ('--standby', "--from=$old->{host}" =~ /(.+)/) : (), $disk);
+        end_tokens($scfg, $disk, grep { !is_here($_) } @tokens);
+    }
+    # By itself the gateway would not let a guest in once an earlier one has woken and written.
+    admit_loaded_guest($scfg, $disk) if $fits;
+    my ($since) = map { ($_->{since} // '') =~ /(\d+)/ } grep { is_here($_) } tokens($scfg, $disk);
+    mkdir($WAKING);
+    unlink("$WAKING/$disk");
+    symlink($since, "$WAKING/$disk") or die "cannot make $WAKING/$disk: $!\n" if defined($since);
+}
+
+# Proxmox forgets a VM's saved memory only once the guest runs. If the start fails then, the memory is left, and is outdated.
+my sub end_waking ($scfg, $disk) {
+    my $since = readlink("$WAKING/$disk") // return;
+    my @tokens = grep { is_here($_) } settled_tokens($scfg, $disk);
+    return if any { !$_->{idle} } @tokens;
+    end_tokens($scfg, $disk, grep { $_->{since} != $since && $_->{may_have_written} } @tokens);
+    unlink("$WAKING/$disk");
 }
 
 # If the disk's guest comes from another host, this one becomes its standby, which takes the disk with its first write.
@@ -503,8 +525,13 @@ sub activate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
 sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
     my ($disk, $host) = (export_of($storeid, $volname, $snapshot), PVE::INotify::nodename());
     $class->unmap_volume($storeid, $scfg, $volname, $snapshot);
-    return 1 if $disk =~ /@/ || is_hibernated($disk, configurations('*'));
-    release($scfg, $disk);
+    return 1 if $disk =~ /@/;
+    if (is_hibernated($disk, configurations('*'))) {
+        end_waking($scfg, $disk);
+        return 1;
+    }
+    unlink("$WAKING/$disk");
+    end_tokens($scfg, $disk, settled_tokens($scfg, $disk));
     # A mapped volume's migration may have no token yet.
     return 1 if ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
     return 1 if has_standby($scfg, $disk);

@@ -255,6 +255,47 @@ fn a_token_restores_a_guest_only_while_a_hypervisor_is_its_latest_client() {
 }
 
 #[test]
+fn a_token_restores_no_guest_once_a_restored_one_has_written_or_a_writer_was_killed() {
+    let rig = cluster();
+    rig.run("disk create other 4M");
+    let write_and = |uri: &str, arguments: &str, quits: bool| {
+        let socket = rig.dir().join("monitor");
+        let line = format!(
+            "qemu-system-x86_64 -M none -nodefaults -display none -qmp unix:{},server=on,wait=off \
+             -drive if=none,id=d0,format=raw,file={uri} {arguments}",
+            socket.display()
+        );
+        let state = format!("exec:cat {}", rig.dir().join("state").display());
+        _ = std::fs::remove_file(&socket);
+        let qemu = Background::spawn(&mut tool(&line));
+        let mut monitor = Monitor::connect(&socket);
+        if !arguments.is_empty() {
+            monitor.ask("migrate-incoming", &json!({ "uri": state }));
+            until("it runs", || monitor.ask("query-status", &json!({}))["running"] == true);
+        }
+        monitor.ask("human-monitor-command", &json!({ "command-line": r#"qemu-io d0 "write -q 0 4k""# }));
+        if quits {
+            monitor.ask("migrate", &json!({ "uri": state.replace("cat ", "cat >") }));
+            until("it is saved", || monitor.ask("query-migrate", &json!({}))["status"] == "completed");
+            monitor.ask("quit", &json!({}));
+            until("it has closed", || !rig.run("attachment list vm").contains("yes"));
+        }
+        drop(qemu);
+    };
+
+    let saved = uri(&rig, "g1", &rig.issue("vm --host g1").export);
+    write_and(&saved, "", true);
+    run_qemu(&saved, INCOMING).unwrap();
+    write_and(&saved, "-incoming defer", true);
+    obey(&rig, &refusal_of_arrival(&saved));
+    run_qemu(&saved, INCOMING).unwrap();
+
+    let killed = uri(&rig, "g1", &rig.issue("other --host g1").export);
+    write_and(&killed, "", false);
+    refusal_of_arrival(&killed);
+}
+
+#[test]
 fn a_token_or_name_that_is_connected_is_refused_to_a_client_at_another_address() {
     let rig = cluster();
     rig.run("disk create named 4M");

@@ -25,6 +25,6 @@ pub use log_readers::LogReader;
 pub use node_revocations::{NODE_PREFIX, RevocationDigest, StateDigests};
 pub use owners::{
     Doubt, ExportStatus, HoldElapsed, HostKeys, IssuedToken, KeyReport, KeyStep, LossesByDisk, LossesByName,
-    NameKeys, NewToken, ONE_WRITER, ORIGINS, Obstacle, OwnerEvent, Owners, Revocation, RevokedKeys, Uptime,
-    WatchedKey,
+    NameKeys, NewToken, ONE_WRITER, ORIGINS, Obstacle, OwnerEvent, Owners, Revocation, RevokedKeys,
+    SAVED_GUESTS, Uptime, WatchedKey,
 };

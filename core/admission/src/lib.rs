@@ -71,6 +71,8 @@ struct Connection {
     is_given_up: bool,
     /// See [`Admissions::note_closed_socket`].
     has_closed_socket: bool,
+    /// See [`Admissions::note_orderly_end`].
+    has_ended_in_order: bool,
     state: ConnectionState,
     arrived: Time,
     /// The snapshot since which it wants to know the changes, if it has asked for a dirty bitmap.
@@ -100,7 +102,10 @@ struct Client {
     has_closed_socket: bool,
     /// The dirty bitmaps of the connections that it has lost, each of which may yet come back for its own.
     lost_bases: BTreeSet<BitmapBase>,
+    /// It has written, or may have before this process knew of it.
     has_written: bool,
+    /// Its newest connection has [ended in order](Admissions::note_orderly_end).
+    has_left_in_order: bool,
     /// The step to report when it has no connection, if it has lost one and has not come back.
     absence: Option<Step>,
     /// The serial of the newest connection that it has lost. It may have given older ones up, so their closes say
@@ -135,6 +140,7 @@ impl Client {
     fn adopt(&mut self, record: &Attachment) {
         self.has_lost |=
             record.state != KeyState::Idle || !record.bases.is_empty() || record.key.process().is_some();
+        self.has_written |= record.state == KeyState::Connected;
         self.lost_bases.extend(&record.bases);
         self.absence = match record.state {
             KeyState::Connected | KeyState::Awaited => Some(Step::Await),
@@ -181,6 +187,7 @@ impl Admissions {
                 is_inherited: false,
                 is_given_up: false,
                 has_closed_socket: false,
+                has_ended_in_order: false,
                 state: ConnectionState::Opening(Opening::new(cx.now)),
                 arrived: cx.now,
                 base,
@@ -204,8 +211,15 @@ impl Admissions {
     }
 
     fn note_ending(&mut self, id: ClientId, ending: Ending) {
-        let Some(&Connection { key, serial, state, admitted_base, has_closed_socket, .. }) =
-            self.connection(id)
+        let Some(&Connection {
+            key,
+            serial,
+            state,
+            admitted_base,
+            has_closed_socket,
+            has_ended_in_order,
+            ..
+        }) = self.connection(id)
         else {
             return;
         };
@@ -223,6 +237,7 @@ impl Admissions {
             }
             client.has_said_goodbye = ending == Ending::Closed && serial > client.newest_lost;
             client.has_closed_socket = has_closed_socket && serial >= client.newest_lost;
+            client.has_left_in_order = has_ended_in_order && serial >= client.newest_lost;
         }
         match (state, ending) {
             (ConnectionState::Open(_), Ending::Closed) if client.newest_lost < serial => {
@@ -244,6 +259,14 @@ impl Admissions {
         if !self.connections_of(key).any(|it| it.is_open() || it.is_opening()) {
             let client = self.client(cx, key);
             (client.has_said_goodbye, client.absence) = (true, None);
+        }
+    }
+
+    /// The connection's client is leaving as a hypervisor does that has saved its guest, and not as one that is killed.
+    /// Call this before the connection is closed.
+    pub fn note_orderly_end(&mut self, id: ClientId) {
+        for connection in self.connections.iter_mut().filter(|it| it.id == id) {
+            connection.has_ended_in_order = true;
         }
     }
 

@@ -2,8 +2,8 @@
 
 use paddock_gateway_types::{Context, Fate};
 use paddock_membership::{
-    Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, ONE_WRITER, ORIGINS, Origin, OwnerEvent,
-    Revocation, Role, Step,
+    Attachment, Event, ExportStatus, Hold, KeyReport, KeyState, KeyStep, ONE_WRITER, ORIGINS, Origin,
+    OwnerEvent, Parting, Revocation, Role, SAVED_GUESTS, Step,
 };
 use paddock_types::Time;
 
@@ -37,7 +37,7 @@ impl Admissions {
                 may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
             };
             let due = departures.iter().filter(is_due);
-            let due = due.map(|&(record, step)| self.departing_step(cx, status, record.key, step));
+            let due = due.map(|&(record, step)| self.departing_step(cx, status, record, step));
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;
@@ -101,14 +101,29 @@ impl Admissions {
         let runs_guest = arrival.runs_guest && key.is_token() && cx.view.has(ONE_WRITER);
         let has_origin = key.is_unseen() && status.snapshot.is_none() && cx.view.has(ORIGINS);
         let origin = if has_origin { arrival.origin() } else { Origin::Unknown };
-        KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest, origin }
+        KeyStep { key, step, bases: self.bases(cx, status, key), runs_guest, origin, parting: None }
     }
 
-    fn departing_step(&self, cx: &Context, status: ExportStatus, key: Key, step: Step) -> KeyStep {
+    fn departing_step(&self, cx: &Context, status: ExportStatus, record: &Attachment, step: Step) -> KeyStep {
+        let key = record.key;
         let has_origin = step == Step::Await && status.snapshot.is_none() && cx.view.has(ORIGINS);
         let has_closed = has_origin && self.clients.get(&key).is_some_and(|it| it.has_closed_socket);
         let origin = if has_closed { Origin::HasClosed } else { Origin::Unknown };
-        KeyStep { origin, ..KeyStep::new(key, step, self.bases(cx, status, key)) }
+        KeyStep {
+            origin,
+            parting: self.parting(cx, record),
+            ..KeyStep::new(key, step, self.bases(cx, status, key))
+        }
+    }
+
+    /// How a token's client has left, if this process has seen that and the state has yet to hear of it.
+    fn parting(&self, cx: &Context, record: &Attachment) -> Option<Parting> {
+        let has_guests = cx.view.has(SAVED_GUESTS) && record.key.is_token() && record.role != Role::Reader;
+        let is_news = record.state == KeyState::Connected && record.session == Some(cx.me.session);
+        let client = self.clients.get(&record.key).filter(|_| has_guests && is_news)?;
+        // A connection that is closing may still have a write to read.
+        let is_unwritten = !client.has_written && self.connections_of(record.key).next().is_none();
+        Some(Parting { is_unwritten, is_in_order: client.has_left_in_order })
     }
 
     /// The step of a key that has no connection any more, unless the state has that already.

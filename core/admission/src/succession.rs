@@ -77,7 +77,8 @@ impl Admissions {
         let client = self.clients.get_mut(&key).expect("a connection has a client");
         client.has_written |= before.has_written;
         if has_all {
-            (client.has_lost, client.absence) = (before.has_lost, before.absence);
+            (client.has_lost, client.absence, client.has_written) =
+                (before.has_lost, before.absence, before.has_written);
             client.lost_bases = before.lost_bases.iter().copied().collect();
         } else {
             // The connection that did not come along may be the only one which the client still uses.

@@ -44,8 +44,8 @@ pub use mirror::{
     DATED_POINTS, MIRRORS, MirrorMark, MirrorPoint, MirrorSide, UNAUDITED_ROUTINE, is_scheduled,
 };
 pub use owners::{
-    Access, Attachment, BitmapBase, Hold, Key, KeyState, LatestClient, Migration, Origin, OwnerChange,
-    Ownership, Process, Program, Role, Step, TokenId,
+    Access, Attachment, BitmapBase, GuestHistory, Hold, Key, KeyState, LatestClient, Migration, Origin,
+    OwnerChange, Ownership, Parting, Process, Program, Role, Step, TokenId,
 };
 pub use removal::{Removal, Removed, SnapshotsFate, Trash};
 pub use tables::{Disks, LayerRecord, Layers};

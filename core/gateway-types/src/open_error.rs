@@ -91,7 +91,8 @@ pub enum OpenError {
     UnknownName { name: String, host: String },
     #[error(
         "this hypervisor loads a guest whose memory may not fit {name}, since it has neither a prepared migration nor \
-         the token that the guest ran with; if the disk is as that guest left it, have an admin run \
+         the token that the guest ran with, or the disk may have changed since a guest was first saved with that token; if \
+         the disk is as that guest left it, have an admin run \
          `paddock disk admit {name}`, and name the VM's other disks there too"
     )]
     LoadedGuest { name: String },

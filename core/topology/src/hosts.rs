@@ -16,7 +16,8 @@ impl Topology {
     /// no such change gives a host a further zone. Loopback addresses stand for the hosts of a trial on one machine.
     pub(crate) fn rezoned_with(&self, node: NodeId) -> Vec<NodeId> {
         let is_trial = |it: &Member| it.address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
-        let Some(member) = self.member(node).filter(|it| self.has(HOSTS_KEEP_ONE_ZONE) && !is_trial(it)) else {
+        let Some(member) = self.member(node).filter(|it| self.has(HOSTS_KEEP_ONE_ZONE) && !is_trial(it))
+        else {
             return vec![node];
         };
         let (address, kernel) = (member.host(), self.boot_id_of(node, member.session));
@@ -24,7 +25,8 @@ impl Topology {
             (address.is_some() && it.host() == address)
                 || (kernel.is_some() && self.boot_id_of(id, it.session) == kernel)
         };
-        let goes_along = |&(id, it): &(NodeId, &Member)| id == node || (it.zone == member.zone && shares_host(id, it));
+        let goes_along =
+            |&(id, it): &(NodeId, &Member)| id == node || (it.zone == member.zone && shares_host(id, it));
         self.members().filter(goes_along).map(|(id, _)| id).collect()
     }
 

@@ -16,6 +16,7 @@ my ($bin, $config, $g1, $g2, $folder) = map {/(.*)/} @ARGV;
 %ENV = (PATH => "$bin:/usr/bin");
 my ($plugin, $scfg) = ('PVE::Storage::Custom::PaddockPlugin', { type => 'paddock', 'paddock-config' => $config });
 { no warnings 'once'; $PVE::Storage::Custom::PaddockPlugin::HOSTS = "$folder/nodes" }
+{ no warnings 'once'; $PVE::Storage::Custom::PaddockPlugin::WAKING = "$folder/waking" }
 
 sub on ($host) {
     ($Proxmox::HOST, $scfg->{'paddock-socket'}) = ($host, { g1 => $g1, g2 => $g2 }->{$host});
@@ -198,6 +199,35 @@ subtest 'a hibernated VM wakes nowhere once its disk may have changed, until an 
     hibernate($vm, 108, $root);
     is(refusal(sub { $plugin->free_image('pool', $scfg, $root) }), 'none');
     unlink("$folder/nodes/g1/qemu-server/108.conf");
+};
+
+subtest 'a VM that has woken and written does not wake again from the same memory' => sub {
+    my $root = $plugin->alloc_image('pool', $scfg, 118, 'raw', undef, 8192);
+    my $begin_to_wake = sub {
+        my $vm = launch('', $root, '-incoming', "exec:cat $folder/memory");
+        sleep(0.1) until $vm->ask('query-status')->{running};
+        return $vm;
+    };
+    my $await_end = sub { sleep(0.1) while paddock("attachment list pool.$root") =~ /writer +yes/ };
+    my %failures = (
+        'its host dies' => sub ($vm) { kill('KILL', $vm->{pid}); $await_end->() },
+        'its start fails' => sub ($vm) { $vm->ask('quit'); $await_end->(); $plugin->deactivate_volume('pool', $scfg, $root) },
+    );
+    my $vm = start($root);
+    for my $failure (sort keys(%failures)) {
+        hibernate($vm, 118, $root);
+        $failures{$failure}->($begin_to_wake->());
+        $vm = $begin_to_wake->();
+        pass("it wakes again if $failure before its first write");
+        $vm->io('write -q 0 4k');
+        $failures{$failure}->($vm);
+        like(refusal(sub { wake(118, $root) }), qr/QEMU has ended/, "it is refused if $failure after that");
+        paddock("disk admit pool.$root");
+        $vm = wake(118, $root);
+    }
+    undef $vm;
+    $plugin->free_image('pool', $scfg, $root);
+    unlink("$folder/nodes/g1/qemu-server/118.conf");
 };
 
 subtest "a VM's memory is saved to a volume whose path was taken before its activation, and is loaded from it" => sub {

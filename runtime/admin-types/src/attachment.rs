@@ -27,9 +27,16 @@ super::json! {
         /// A token that has no client, and awaits none.
         #[serde(default)]
         pub idle: bool,
-        /// The latest client was a hypervisor, so the disk is as its guest left it.
+        /// The latest client was a hypervisor that has closed in good order or has not written, so it may have saved a
+        /// guest that fits the disk.
         #[serde(default)]
         pub ran_guest: bool,
+        /// A token has had a client, and the cluster does not know that the latest has written nothing.
+        #[serde(default)]
+        pub may_have_written: bool,
+        /// Changes with each new client.
+        #[serde(default)]
+        pub since: u64,
     }
 
     pub enum AttachmentRole {

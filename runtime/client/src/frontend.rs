@@ -132,6 +132,11 @@ pub trait Frontend: Send {
         false
     }
 
+    /// Whether a hypervisor has hung up on a device that it had stopped, as when it has saved its guest.
+    fn has_left_stopped(&self) -> bool {
+        false
+    }
+
     /// Whether the protocol says that the requests of a connection end with it, so that nobody counts on them.
     fn gives_up_at_end(&self) -> bool {
         false

@@ -56,7 +56,15 @@ impl Router {
     pub(crate) fn new(links: Links, threads: Arc<Threads>) -> Self {
         let senders = Vec::from_iter(threads.workers.iter().map(|_| Sender::default()));
         let worker_bits = senders.len().next_power_of_two().ilog2();
-        Self { links, has_lost_link: false, threads, carriers: Vec::new(), carrier_of: BTreeMap::new(), senders, worker_bits }
+        Self {
+            links,
+            has_lost_link: false,
+            threads,
+            carriers: Vec::new(),
+            carrier_of: BTreeMap::new(),
+            senders,
+            worker_bits,
+        }
     }
 
     pub(crate) fn use_carriers(&mut self, mailboxes: impl Iterator<Item = Arc<Mailbox<Delivery>>>) {

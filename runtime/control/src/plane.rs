@@ -14,7 +14,7 @@ use paddock_net::{Accepted, Endpoint, Residence};
 use paddock_process::{
     ControlMachine, ControlRequest, ControlTask, DriveStatus, LivenessTask, Reports, ToControl, ToLiveness,
 };
-use paddock_types::{Hastened, Peer, Answered, DriveId, Epoch, GatewayId, Position, Time};
+use paddock_types::{Answered, DriveId, Epoch, GatewayId, Hastened, Peer, Position, Time};
 use tokio::sync::{oneshot, watch};
 
 use crate::control::ControlInput;

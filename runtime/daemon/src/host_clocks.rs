@@ -57,8 +57,8 @@ impl Reading {
 /// A physical host cannot be reverted, and setting its clock should not restart its node. So it gets no readings.
 pub(crate) fn of_host(root: &Path) -> Clocks {
     let is_virtual = is_virtual(root);
-    let [hardware, ptp, vmclock] =
-        [HARDWARE_CLOCK, PTP_CLOCK, VMCLOCK].map(|file| File::open(root.join(file)).ok().filter(|_| is_virtual));
+    let [hardware, ptp, vmclock] = [HARDWARE_CLOCK, PTP_CLOCK, VMCLOCK]
+        .map(|file| File::open(root.join(file)).ok().filter(|_| is_virtual));
     let ptp = ptp.filter(|it| read_ptp(it).is_some());
     Box::new(move || {
         let millis = || ptp.as_ref().map_or_else(|| read_hardware(hardware.as_ref()?), read_ptp);
@@ -109,7 +109,8 @@ mod tests {
         }
         fs::write(root.path().join("proc/cpuinfo"), "flags : hypervisor").unwrap();
         let write = |updates: u32, marker: u64| {
-            let page = [&b"VCLK\0\x10\0\0\x01\0\0\0"[..], &updates.to_le_bytes(), &marker.to_le_bytes(), &[0; 80]];
+            let page =
+                [&b"VCLK\0\x10\0\0\x01\0\0\0"[..], &updates.to_le_bytes(), &marker.to_le_bytes(), &[0; 80]];
             fs::write(root.path().join(VMCLOCK), page.concat()).unwrap();
         };
         write(0, 1);

@@ -77,8 +77,19 @@ enum Step {
 /// Returns how many states there are, or else the fewest steps after which a stale guest is loaded.
 pub fn explore(flaw: Option<Flaw>) -> Result<usize, String> {
     use Step::*;
-    let steps =
-        [Boot, Copy, Load, Write, SaveAndQuit, SaveAndGoOn, Quit, Kill, LoseConnection, RestartGateway, Reconnect];
+    let steps = [
+        Boot,
+        Copy,
+        Load,
+        Write,
+        SaveAndQuit,
+        SaveAndGoOn,
+        Quit,
+        Kill,
+        LoseConnection,
+        RestartGateway,
+        Reconnect,
+    ];
     visit_all(World::default(), |_| steps.to_vec(), |world, step| world.take(step, flaw))
 }
 
@@ -97,7 +108,8 @@ impl World {
                 self.has_stale_state |= std::mem::take(&mut self.has_fitting_state);
             }
             Step::SaveAndGoOn => {
-                self.client = Some(Client { has_gone_on: true, ..self.client.filter(|_| self.is_hypervisor)? });
+                self.client =
+                    Some(Client { has_gone_on: true, ..self.client.filter(|_| self.is_hypervisor)? });
                 self.has_fitting_state = true;
             }
             Step::SaveAndQuit | Step::Quit => {
@@ -121,7 +133,8 @@ impl World {
                 self.client = Some(Client { is_connected: false, has_written, ..connected? });
             }
             Step::Reconnect => {
-                self.client = Some(Client { is_connected: true, ..self.client.filter(|it| !it.is_connected)? });
+                self.client =
+                    Some(Client { is_connected: true, ..self.client.filter(|it| !it.is_connected)? });
                 let is_unwritten = matches!(self.latest, Conduct::Unwritten | Conduct::Connected)
                     || flaw == Some(Flaw::ReconnectionForgetsWrites);
                 self.latest = if is_unwritten { Conduct::Connected } else { Conduct::Written };
@@ -132,7 +145,8 @@ impl World {
 
     fn begin(&mut self, is_hypervisor: bool, flaw: Option<Flaw>) -> Option<()> {
         self.client.is_none().then_some(())?;
-        self.earlier = if flaw == Some(Flaw::ForgetsEarlierClients) { Earlier::NoGuest } else { self.left_behind(flaw) };
+        self.earlier =
+            if flaw == Some(Flaw::ForgetsEarlierClients) { Earlier::NoGuest } else { self.left_behind(flaw) };
         (self.latest, self.is_hypervisor) = (Conduct::Connected, is_hypervisor);
         self.client = Some(Client { is_connected: true, has_written: false, has_gone_on: false });
         Some(())

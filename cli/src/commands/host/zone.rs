@@ -31,8 +31,11 @@ pub(super) fn choose(
         return Ok(of_host.first().copied().filter(|&zone| zone != name).cloned());
     };
     if let Some(other) = of_host.first().filter(|_| !of_host.contains(&&named)) {
-        let problem = Problem::new(Kind::Invalid, "host_has_zone", format!("{name} cannot be in the zone {named}"))
-            .because(format!("this host has a node in the zone {other}, so it could get several copies of a slot"));
+        let problem =
+            Problem::new(Kind::Invalid, "host_has_zone", format!("{name} cannot be in the zone {named}"))
+                .because(format!(
+                    "this host has a node in the zone {other}, so it could get several copies of a slot"
+                ));
         return Err(retry_with(&format!("its zone in place of the other: --zone {other}"), problem));
     }
     let mut zones = Vec::from_iter(others.iter().map(|(_, zone)| zone.clone()));

@@ -7,7 +7,9 @@ use std::process::Command;
 use paddock_admin_types::Node;
 use paddock_daemon::Config;
 
-use super::{Site, enter_a_network, enter_a_network_of_containers, free_address, join_gateway, node_arguments};
+use super::{
+    Site, enter_a_network, enter_a_network_of_containers, free_address, join_gateway, node_arguments,
+};
 use crate::rig::{PADDOCK, succeed, until};
 
 #[test]

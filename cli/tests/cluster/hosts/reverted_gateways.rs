@@ -17,14 +17,17 @@ fn a_gateway_that_has_stopped_as_reverted_admits_no_client_until_an_operator_say
     site.run("disk create vm 4M");
     site.client("g1", "vm/first").write(0, &[1]).unwrap();
     let program = site.path("reverted");
-    let script = format!("#!/bin/sh\nPADDOCK_SUCCESSION=\"${{PADDOCK_SUCCESSION% *}} 0\" exec {PADDOCK} \"$@\"\n");
+    let script =
+        format!("#!/bin/sh\nPADDOCK_SUCCESSION=\"${{PADDOCK_SUCCESSION% *}} 0\" exec {PADDOCK} \"$@\"\n");
     fs::write(&program, script).unwrap();
     fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
     let socket = site.path("").join(Config::load(&site.path("g1/gateway.toml")).unwrap().operator_socket());
     // The successor may end before it has answered.
     _ = paddock_succession::operator::restart(&socket, &program);
     site.await_exit("g1");
-    until("the successor has stopped", || site.log("g1").contains("more from this process than it remembers"));
+    until("the successor has stopped", || {
+        site.log("g1").contains("more from this process than it remembers")
+    });
 
     site.start("gateway", "g1");
 

@@ -128,7 +128,10 @@ fn as_root_an_upgrade_keeps_a_guest_s_connection_and_a_gateway_that_hangs_is_rep
     first.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     for (node, number) in nodes.iter().zip(2..) {
         let token = first.run("paddock token create");
-        node.run_with(&format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"), &token);
+        node.run_with(
+            &format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"),
+            &token,
+        );
     }
     host.run_with("paddock join gateway", &first.run("paddock token create --role gateway"));
     first.run("paddock wait --timeout 100s && paddock disk create vm-1 4M");
@@ -176,7 +179,10 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
     host.run("paddock init --address 10.0.0.1 --zone z1 --capacity 1G");
     for (other, number) in hosts.all[1..].iter().zip(2..) {
         let token = host.run("paddock token create");
-        other.run_with(&format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"), &token);
+        other.run_with(
+            &format!("paddock join node --address 10.0.0.{number} --zone z{number} --capacity 1G"),
+            &token,
+        );
     }
     host.run("sed -i '/^.nbd.$/a vhost_folder = \"/run/paddock/vhost\"' /etc/paddock/node.toml");
     host.run("systemctl restart paddock-node && paddock wait --timeout 100s");

@@ -11,7 +11,7 @@ use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId};
 
 use super::Change;
-use crate::{HoldElapsed, KeyReport, KeyStep, ONE_WRITER, ORIGINS, OwnerEvent, Revocation};
+use crate::{HoldElapsed, KeyReport, KeyStep, ONE_WRITER, ORIGINS, OwnerEvent, Revocation, SAVED_GUESTS};
 
 /// A disk, or one of its snapshots.
 #[derive(Clone, Copy)]
@@ -72,6 +72,13 @@ impl Change<'_> {
                     }
                 });
             }
+            if let Some(parting) = step.parting {
+                self.change_records(export, by.gateway, |records| {
+                    for record in records.iter_mut().filter(|it| is_meant(it)) {
+                        record.guests.part(parting);
+                    }
+                });
+            }
             match snapshot {
                 Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
                 None if step.step == Step::Write => {
@@ -100,6 +107,12 @@ impl Change<'_> {
             true => LatestClient::Hypervisor,
             false => LatestClient::Other,
         };
+        let has_guests = self.state.has(SAVED_GUESTS) && key.is_token() && role != Role::Reader;
+        let reconnects = status
+            .record(key)
+            .is_some_and(|it| it.key == key && (key.process().is_some() || it.state != KeyState::Idle));
+        let writer = status.disk.ownership.writer().filter(|it| has_guests && it.key.is_alike(key));
+        let guests = writer.map(|it| it.guests.after_migration()).unwrap_or_default();
         if export.snapshot.is_none() {
             // The operator's word is for one connection, even if that goes on with its key's use.
             if self.state.has(ORIGINS) && status.unseen_writer(key).is_some() {
@@ -111,8 +124,13 @@ impl Change<'_> {
         self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
         self.change_records(export, host, |records| {
             match records.iter_mut().find(|it| it.host == host && it.key.stands_for(key)) {
-                Some(record) => record.key = key,
-                None => records.push(Attachment::new(key, host, role, now)),
+                Some(record) => {
+                    if has_guests {
+                        record.note_connection(reconnects);
+                    }
+                    record.key = key;
+                }
+                None => records.push(Attachment { guests, ..Attachment::new(key, host, role, now) }),
             }
             for it in records.iter_mut().filter(|it| it.host == host) {
                 if it.key == key {

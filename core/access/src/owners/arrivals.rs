@@ -4,11 +4,11 @@
 //!
 //! - **A loaded guest** has run in another process, whose key is not this one's. It needs a prepared migration, or the
 //!   issued token that it ran with. That token has ended if anybody has had the disk without it since, and
-//!   counts only while a hypervisor is its latest client.
+//!   counts only while the disk [fits every guest](Attachment::fits_saved_guests) that was saved with it.
 //! - **A client from before a forced quorum** may have had another disk under this name, in the entries that were given
 //!   up. So each gateway logs when it first saw the new era, and an older process gets only what it has on record.
 
-use paddock_catalogue::{Attachment, Key, KeyState, LatestClient, Role};
+use paddock_catalogue::{Attachment, Key, KeyState, Role};
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,7 @@ impl ExportStatus<'_> {
     pub fn expects_loaded_guest(&self, key: Key) -> bool {
         // An admin has chosen what a token reads.
         let mut tokens = self.own_records().filter(|it| key.is_token() && it.key.is_alike(key));
-        tokens.any(|it| it.latest_client == LatestClient::Hypervisor || it.role == Role::Reader)
+        tokens.any(|it| it.fits_saved_guests() || it.role == Role::Reader)
             || self.admission(key) == Ok(Role::Standby)
             || self.is_vouched_for()
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::{ONE_WRITER, ORIGINS, Uptime};
-use paddock_catalogue::{BitmapBase, Disk, Key, Origin, Program, Role, Step};
+use crate::{ONE_WRITER, ORIGINS, SAVED_GUESTS, Uptime};
+use paddock_catalogue::{BitmapBase, Disk, Key, Origin, Parting, Program, Role, Step};
 use paddock_state_base::{Format, SnapshotId};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, Position, is_plain_name};
@@ -59,11 +59,14 @@ pub struct KeyStep {
     pub runs_guest: bool,
     #[serde(default, with = "paddock_types::added")]
     pub origin: Origin,
+    /// Set when a token's client has just lost or closed its last connection.
+    #[serde(default, with = "paddock_types::added")]
+    pub parting: Option<Parting>,
 }
 
 impl KeyStep {
     pub fn new(key: Key, step: Step, bases: Vec<BitmapBase>) -> Self {
-        Self { key, step, bases, runs_guest: false, origin: Origin::Unknown }
+        Self { key, step, bases, runs_guest: false, origin: Origin::Unknown, parting: None }
     }
 }
 
@@ -94,6 +97,7 @@ impl OwnerEvent {
         };
         let of_step = |it: &KeyStep| match it.step {
             _ if it.origin != Origin::Unknown => ORIGINS.format(),
+            _ if it.parting.is_some() => SAVED_GUESTS.format(),
             Step::Write => ONE_WRITER.format(),
             _ => of_key(it.key),
         };

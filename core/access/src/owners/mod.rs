@@ -60,6 +60,9 @@ pub(crate) const ENDS_ON_EVIDENCE: Feature = Feature::since(Format::FIFTH);
 /// An attachment says where its client has connected from.
 pub const ORIGINS: Feature = Feature::since(Format::FIFTH);
 
+/// A token's record says whether the disk may have changed under a guest that was saved with it.
+pub const SAVED_GUESTS: Feature = Feature::since(Format::FIFTH);
+
 /// What the state knows of clients, apart from each disk's own [`Ownership`](paddock_catalogue::Ownership).
 ///
 /// Revocations and bars go by the export's name, because a client reconnects by name. An old VM must not reach a new

@@ -11,7 +11,7 @@ use paddock_topology::{GatewayProcess, Session};
 use paddock_types::{GatewayId, Generation, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Key, KeyState};
+use crate::{Disk, GuestHistory, Key, KeyState};
 
 /// One key's right to use one export through one host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct Attachment {
     pub latest_client: LatestClient,
     #[serde(default, with = "paddock_types::added")]
     pub origin: Origin,
+    /// Only a token that may write has one.
+    #[serde(default, with = "paddock_types::added")]
+    pub guests: GuestHistory,
 }
 
 /// Where a writer with a token or a name has last connected from. Nothing else is known of one whose process is unseen.
@@ -187,6 +190,7 @@ impl Attachment {
             bases: Vec::new(),
             was_shared: false,
             latest_client: LatestClient::Unknown,
+            guests: GuestHistory::default(),
             origin: Origin::Unknown,
         }
     }

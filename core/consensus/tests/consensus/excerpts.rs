@@ -254,6 +254,7 @@ fn no_part_grows_with_the_readers_that_another_host_loses_each_night() {
                 bases: Vec::new(),
                 runs_guest: false,
                 origin: paddock_membership::Origin::Unknown,
+                parting: None,
             };
             let steps = (0..64).map(step).collect();
             OwnerEvent::Report(KeyReport {

@@ -135,6 +135,13 @@ impl Gateway {
         }
     }
 
+    /// See [`Admissions::note_orderly_end`].
+    pub fn note_orderly_end(&mut self, id: ClientId) {
+        if let Some(admissions) = self.clients.get(&id).and_then(|it| self.admissions.get_mut(&it.export)) {
+            admissions.note_orderly_end(id);
+        }
+    }
+
     /// Whether the connection keeps every other with its token out.
     pub fn is_sole_connection(&self, id: ClientId) -> bool {
         self.clients.get(&id).is_some_and(|it| it.may_write && it.key.is_token() && it.key.is_unseen())

@@ -217,6 +217,8 @@ fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachmen
             && view.gateway(attachment.host).is_some_and(is_running),
         gateway_away: !view.gateway(attachment.host).is_some_and(|gateway| gateway.live),
         idle: attachment.state == KeyState::Idle,
-        ran_guest: attachment.latest_client == paddock_membership::LatestClient::Hypervisor,
+        ran_guest: attachment.has_left_a_guest(),
+        may_have_written: attachment.may_have_written(),
+        since: attachment.since.0,
     }
 }

@@ -111,11 +111,17 @@ impl Clients {
             core.note_closed_socket(client.usage.id);
         }
         let ending = match &mut client.stage {
-            Stage::Open(frontend) => match frontend.ending() {
-                Ending::Lost if has_ended => Ending::Closed,
-                Ending::Broken if client.shown.process().is_some_and(keys::is_ending) => Ending::Closed,
-                ending => ending,
-            },
+            Stage::Open(frontend) => {
+                let seen = frontend.ending();
+                if seen == Ending::Closed || frontend.has_left_stopped() {
+                    core.note_orderly_end(client.usage.id);
+                }
+                match seen {
+                    Ending::Lost if has_ended => Ending::Closed,
+                    Ending::Broken if client.shown.process().is_some_and(keys::is_ending) => Ending::Closed,
+                    ending => ending,
+                }
+            }
             Stage::Opening(_) => Ending::Lost,
             Stage::Disconnected(ending) => *ending,
         };

@@ -61,14 +61,17 @@ pub(super) fn start_all(
 ) -> Result<(Vec<FrontEnd>, Inheritance), GatewayError> {
     let unless_reverted = |(service, bind): (Service, Bind)| {
         let record = Record::of(&shared.config);
-        let bind: Bind = Box::new(move |inherited| record.check().map_err(Into::into).and_then(|()| bind(inherited)));
+        let bind: Bind =
+            Box::new(move |inherited| record.check().map_err(Into::into).and_then(|()| bind(inherited)));
         (service, bind(&mut servers), bind)
     };
     let mut attempts = Vec::from_iter(configured(config, pool).map(unless_reverted));
     // A gateway whose host was reverted keeps running, so that status can name it.
-    let has_failed = |first: &Result<_, _>| first.as_ref().is_err_and(|it| !matches!(it, GatewayError::Reverted(_)));
-    let is_useless =
-        shared.drives.is_none() && clients.is_empty() && attempts.iter().all(|(_, first, _)| has_failed(first));
+    let has_failed =
+        |first: &Result<_, _>| first.as_ref().is_err_and(|it| !matches!(it, GatewayError::Reverted(_)));
+    let is_useless = shared.drives.is_none()
+        && clients.is_empty()
+        && attempts.iter().all(|(_, first, _)| has_failed(first));
     let fatal = attempts
         .extract_if(.., |(_, first, _)| first.as_ref().is_err_and(|it| is_useless || exposes_disks(it)));
     if let Some((_, Err(error), _)) = fatal.last() {

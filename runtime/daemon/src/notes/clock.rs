@@ -19,7 +19,11 @@ pub(crate) struct ClockGuard {
 
 impl ClockGuard {
     /// Calls `forget` unless the note shows that the clocks have not jumped since the other notes were written.
-    pub(super) fn open(note: Note, clocks: Clocks, forget: impl FnOnce() -> io::Result<()>) -> io::Result<Self> {
+    pub(super) fn open(
+        note: Note,
+        clocks: Clocks,
+        forget: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<Self> {
         let (noted, now) = (read(&note), clocks());
         if now.has_jumped_since(noted) || (noted == Reading::default() && now != noted) {
             forget()?;
