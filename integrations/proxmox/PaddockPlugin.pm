@@ -210,6 +210,8 @@ my sub settled_tokens ($scfg, $disk) {
     return @tokens;
 }
 
+my sub release ($scfg, $disk) { end_tokens($scfg, $disk, settled_tokens($scfg, $disk)) }
+
 my sub with_token ($scfg, $export) {
     my $token = $export !~ /@/ && first { is_here($_) } tokens($scfg, $export);
     # The match is for taint mode.
@@ -531,7 +533,7 @@ sub deactivate_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) 
         return 1;
     }
     unlink("$WAKING/$disk");
-    end_tokens($scfg, $disk, settled_tokens($scfg, $disk));
+    release($scfg, $disk);
     # A mapped volume's migration may have no token yet.
     return 1 if ((paddock_unless_gone($scfg, qw(disk info), $disk) // {})->{migrating_to} // '') ne $host;
     return 1 if has_standby($scfg, $disk);

@@ -27,6 +27,21 @@ A look at a saved VM's disk with its token means `disk admit` before the restore
 
 A hypervisor tells its storage nothing of the state that it loads, and may get that through a pipe or its monitor after it has opened the disk. So the gateway sees the same for the latest state as for an older one.
 
+## Every state must fit
+
+That shows that the gateway cannot tell states apart, and not that it must admit them all. A review of the known issues loaded one state twice with one token, and it wrote both times.
+From format 5, a token's record says what its clients have left behind, and a guest is let in only if every state from the end of a hypervisor fits. Gateways add two bits to the report of a client's departure, so no write waits for the log.
+
+[The model](../../tools/model/src/saved_guests.rs) came first. It refuted the review's rule, "just one hypervisor has ever written": a hypervisor that is saved before its first write leaves a state too, and the guest that is restored from it is then the one writer.
+A hypervisor that has not written must not spoil the token either, or a restore that fails could not be repeated, nor a hibernated VM be backed up.
+
+The cost is `disk admit` before a second restore with one token, or after a second cold start. The same goes for a QEMU on NBD that had lost its connection and never needed it again, since its end looks like a kill.
+Cinder and Kubernetes use mapped devices, whose clients the gateway cannot see, so nothing changes for them.
+
+What stays is a state from the middle of the one process that then quits, and another VM's state. The gateway sees the same as for the state from its end.
+
 ## Tests
+
+`a_token_restores_no_guest_once_a_restored_one_has_written_or_a_writer_was_killed`.
 
 `a_token_restores_a_guest_only_while_a_hypervisor_is_its_latest_client`, and the story `a_saved_guest_is_not_restored_with_a_token_that_an_unseen_client_has_used_since`.

@@ -35,9 +35,17 @@ Proxmox does not say for which guest it activates a volume. So a hibernated VM's
 
 An activation or deactivation reads every guest's configuration, and a path costs one request to the cluster. A volume that Proxmox leaves activated keeps its token.
 
+## Waking twice
+
+A guest that had woken and written could be woken again from the same memory, if its host died or its start failed before Proxmox had deleted that.
+The gateway now [refuses every second restore](any-used-token-let-a-saved-guest-in.md#every-state-must-fit), so the plugin vouches for each waking itself. It does so only if the token's latest client was a hypervisor that quit or never wrote, which covers the dead host.
+After a failed start the guest does quit. So the activation notes the token's client in `/run`, and a deactivation that still finds the saved memory ends the token if a later client has written.
+
+A new token for each waking would need no note. But on one host there is no standby for an idle token, so the disk would be free for a moment.
+The subtest `a VM that has woken and written does not wake again from the same memory` has both cases.
+
 ## What remains
 
-A guest that has woken and written can be woken again from the same memory, if its host dies before Proxmox has deleted that. The gateway [cannot tell saved states apart](any-used-token-let-a-saved-guest-in.md#what-remains).
 We have not run any of this in a whole Proxmox.
 
 ## Tests

@@ -58,7 +58,28 @@ And a discard can skip an object that only forgotten writes have created, since 
 
 The guests of that host are reverted too. They reconnect to the next process, and find the disk as they left it before the revert, not as their memory has it. Nothing tells them from guests whose gateway has crashed.
 
+## The clock and the guests
+
+A review of the known issues noted that the proof covers only a revert that no clock shows, and that a gateway which stops as reverted does know about its guests.
+
+**The clock.** Each thread of workers reads [the host's clocks](../../runtime/daemon/src/host_clocks.rs) after it has lost a link, and otherwise at most every 100 ms. A revert breaks the links that were in use, and a new link needs several turns.
+After a jump the thread sends nothing until the grantors have answered a later heartbeat. The gateway must not just exit as a node does: its next process could not tell the revert from a pause, and would let the guests in.
+
+**The guests.** A gateway that stops as reverted writes its boot's id to a file. While that names the present boot, its front ends do not listen.
+
+| Option | Verdict |
+| --- | --- |
+| The next process evicts its host. | Not built. It needs a new event, and misses a guest that had ended in the forgotten past: the state has no record of that process, which then opens a free disk as a new client. |
+| Refuse only processes that are older than the revert. | Not built. A proxy, a mapped device or a nested VM over TCP has no age that the gateway could see. |
+| Serve nobody in this boot. | Built. It needs no format and no voter, and the front ends already retry each second and report to status. |
+
+The cost: clients on other hosts wait for the operator too. A gateway that was paused for two seconds stalls its guests for one round trip, or for as long as most grantors are away.
+
+A node's own gateway has only the first half. The node ends at the jump without asking anybody, since as a voter it must not answer. It also stops as reverted on the word of any gateway, which could then keep its guests out.
+
 ## Test
+
+`a_gateway_that_has_stopped_as_reverted_admits_no_client_until_an_operator_says_so` puts a real successor's clock back.
 
 The stories in `old_drives/reverted_gateways.rs`. `a_reverted_gateway_stops_rather_than_acknowledge_a_write_that_a_forgotten_one_outranks` and the story of equal stamps have mutants.
 `a_forgotten_write_that_reached_one_drive_does_not_outrank_a_reverted_gateway_s_next` is the first run above, and is expected to fail. No real process was reverted.

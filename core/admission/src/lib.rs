@@ -298,7 +298,9 @@ impl Admissions {
         if is_first && cx.view.has(ONE_WRITER) && !status.is_vouched_for() {
             return Some(OpenError::LoadedGuest { name: self.name.clone() });
         }
-        arrival::objection_to_loaded_guest(&cx.view, status, connection.key)
+        let record = status.record(connection.key).filter(|_| !self.clients[&connection.key].has_written);
+        let fits = record.is_some_and(Attachment::fits_saved_guests_without_a_write);
+        arrival::objection_to_loaded_guest(&cx.view, status, connection.key).filter(|_| !fits)
     }
 
     /// Asks what has become of each of this host's keys that has no open connection.

@@ -78,6 +78,13 @@ impl Attachment {
         self.latest_client == LatestClient::Hypervisor && self.guests_left() == Guests::Fitting
     }
 
+    /// The same for a client that is connected, and has not written since it connected.
+    pub fn fits_saved_guests_without_a_write(&self) -> bool {
+        let mut parted = self.clone();
+        parted.guests.part(Parting { is_unwritten: true, is_in_order: false });
+        parted.fits_saved_guests()
+    }
+
     /// Whether the latest client was a hypervisor that may have saved a guest at its end.
     pub fn has_left_a_guest(&self) -> bool {
         self.latest_client == LatestClient::Hypervisor

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use paddock_client::Environment;
 use paddock_types::Time;
@@ -81,8 +81,7 @@ impl Record {
     }
 
     pub(crate) fn write(&self) {
-        let write = || -> io::Result<()> { Ok(paddock_durable::replace(&self.0, boot_id()?)?) };
-        if let Err(error) = write() {
+        if let Err(error) = boot_id().and_then(|boot| paddock_durable::replace(&self.0, boot)) {
             error!("cannot write {}: {error}; stop this host's VMs before they reconnect", self.0.display());
         }
     }
