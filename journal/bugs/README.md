@@ -83,6 +83,8 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
+- [Guests stayed stalled for 20 s after their replicas had rejoined](floor-checks-delay-guests.md)
+- [A gateway forgot floors that it had yet to look for](floors-forgotten-before-their-check.md)
 - [Floors were dropped by the voters, failed sound blocks, and held up a close](floors-at-their-limits.md)
 - [A disk's last writes left no trace if they were many, or its token was removed at once](last-writes-leave-no-trace.md)
 - [After three short stalls, status could miss a disk's lost block](stalls-crowd-out-the-floors-for-status.md)

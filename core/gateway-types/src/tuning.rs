@@ -48,6 +48,10 @@ pub struct Tuning {
     pub transfer_turn: Duration,
     /// A reconciliation that has not ended after this long is also begun by other nodes.
     pub reconciliation_help_delay: Duration,
+    /// How many reads the floor checks of all disks may have under way, apart from those that something waits for.
+    pub floor_check_reads: usize,
+    /// Beyond this many batches of floors in doubt, over all disks, the oldest are forgotten, unless they are owed a check.
+    pub batches_in_doubt: usize,
     /// A block status or a discard that is longer than this lists its slots, so as to skip the objects that do not exist.
     pub unlisted_bytes: u32,
     /// A larger read is cut into pieces, which overlap on the drives and the links, and use several replicas.
@@ -82,6 +86,8 @@ impl Default for Tuning {
             transfers_at_once: 32,
             transfer_turn: Duration::from_millis(250),
             reconciliation_help_delay: Duration::from_secs(10),
+            floor_check_reads: 16,
+            batches_in_doubt: 1024,
             unlisted_bytes: 64 << 20,
             read_piece_blocks: 64,
             base_reads_for_head_start: 6,

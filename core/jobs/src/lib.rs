@@ -2,7 +2,7 @@
 //! [`transfers`] need no attachment, and fall to the gateway inside one of the disk's replicas.
 
 pub mod consistency_check;
-mod floor_check;
+pub mod floor_check;
 mod lane;
 mod old_copies;
 mod pacer;

@@ -11,6 +11,8 @@ pub struct Counters {
     pub resync_received_bytes: ResyncBytes,
     /// How often a resync task has tried to begin.
     pub resync_task_steps: u64,
+    /// How often a held request has been tried again.
+    pub held_request_tries: u64,
     /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,
@@ -33,6 +35,7 @@ impl std::ops::AddAssign for Counters {
             stale_epoch_refusals,
             resync_received_bytes: ResyncBytes { catch_up, repair, moves },
             resync_task_steps,
+            held_request_tries,
             damaged_blocks,
             scrubbed_bytes,
         } = other;
@@ -44,6 +47,7 @@ impl std::ops::AddAssign for Counters {
         self.resync_received_bytes.repair += repair;
         self.resync_received_bytes.moves += moves;
         self.resync_task_steps += resync_task_steps;
+        self.held_request_tries += held_request_tries;
         self.damaged_blocks += damaged_blocks;
         self.scrubbed_bytes += scrubbed_bytes;
     }

@@ -10,6 +10,12 @@ pub struct WholeObject {
     pub index: ObjectIndex,
 }
 
+impl WholeObject {
+    /// The ends of the sort order.
+    pub const FIRST: Self = Self { lineage: Lineage(0), index: ObjectIndex(0) };
+    pub const LAST: Self = Self { lineage: Lineage(u64::MAX), index: ObjectIndex(u32::MAX) };
+}
+
 /// Some of a slot's objects, each with all its layers. No group depends on what a drive has, so the digests of several
 /// drives can be compared part by part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

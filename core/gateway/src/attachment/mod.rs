@@ -15,6 +15,7 @@ use std::mem;
 use paddock_admission::Demand;
 use paddock_gateway_types::{Context, Proposals, WaitReason};
 use paddock_jobs::BackgroundJobs;
+use paddock_jobs::floor_check::Waiter;
 use paddock_jobs::routing::Requester;
 use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_quorum_io::operation::piece::Piece;
@@ -205,6 +206,16 @@ impl DiskAttachment {
             WaitReason::Quiesce
         } else {
             WaitReason::Attachment
+        }
+    }
+
+    pub(crate) fn waiter_for_floor_check(&self, cx: &Context, disk: &Disk) -> Waiter {
+        if !self.deferred.is_empty() || cx.view.is_switching_over(disk) {
+            Waiter::Guest
+        } else if may_seal(disk) || self.must_detach(cx, disk) {
+            Waiter::Event
+        } else {
+            Waiter::Nobody
         }
     }
 

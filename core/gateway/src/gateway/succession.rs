@@ -111,6 +111,8 @@ impl Gateway {
     /// Stops the background jobs. Submit no more requests, and close each connection that is not to be passed on.
     pub fn begin_settling(&mut self) {
         self.passing = Passing::Settling;
+        let checked = self.disks.iter().filter(|(_, it)| !it.background_jobs.floor_check.is_done());
+        self.timers.extend(checked.map(|(&id, _)| (self.cx.now, id)));
         for (name, admissions) in &mut self.admissions {
             if admissions.stop_awaiting_replacements() {
                 self.admission_timers.insert((self.cx.now, name.clone()));

@@ -84,6 +84,11 @@ impl Batch {
         self.check == Check::Open && self.origin.holders.have_two_stopped(view)
     }
 
+    /// Whether a check is due or under way. It would find nothing missing without the batch's floors.
+    pub(super) fn is_owed_a_check(&self, view: &Excerpt) -> bool {
+        self.check == Check::Begun || self.awaits_check(view)
+    }
+
     /// Whether a loss of its writes could go unnoticed, once this gateway no longer looks after them.
     pub(super) fn needs_trace(&self, view: &Excerpt, progress: &Progress, now: Time) -> bool {
         // A blackout takes what the voters have only just heard.

@@ -15,6 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
+use paddock_gateway_types::Context;
 use paddock_membership::{Disk, Event, Excerpt, Floor};
 use paddock_types::{Blocks, DiskId, DriveId, LayerId, ObjectIndex, Position, SlotId, Stamp, Time, Version};
 use paddock_wire::FencingToken;
@@ -34,8 +35,6 @@ const SWEEPS_UNTIL_HEARD: u64 = 4;
 /// A disk keeps at most this many batches for one slot, and as many again that are in doubt.
 const MAX_BATCHES: usize = 4;
 const MAX_RUNS_IN_A_BATCH: usize = 4096;
-/// Beyond this many batches in doubt, over all disks, the oldest are forgotten.
-const MAX_BATCHES_IN_DOUBT: usize = 1024;
 /// The voters drop a gateway's event of over 1 KiB.
 pub(crate) const MAX_IN_AN_EVENT: usize = 24;
 
@@ -53,15 +52,14 @@ impl Floors {
     /// Notes a write to the layer that a quorum has acknowledged, after this `round` of requests for heartbeats.
     pub(crate) fn note_write(
         &mut self,
-        view: &Excerpt,
-        now: Time,
+        cx: &Context,
         round: u64,
         (layer, index): (LayerId, ObjectIndex),
         blocks: &Blocks,
     ) {
-        if let Some(batch) = self.batch_for_write(view, now, (layer, index)) {
+        if let Some(batch) = self.batch_for_write(cx, (layer, index)) {
             (batch.check, batch.trace) = (Check::Open, Trace::None);
-            (batch.round, batch.written_at) = (round, now);
+            (batch.round, batch.written_at) = (round, cx.now);
             for (run, version) in runs(index, blocks).filter(|&(_, version)| version != Version::UNWRITTEN) {
                 batch.insert(run, version.stamp);
             }
@@ -72,13 +70,12 @@ impl Floors {
     /// Returns whether any is news.
     pub(crate) fn note_damage(
         &mut self,
-        view: &Excerpt,
-        now: Time,
+        cx: &Context,
         layer: LayerId,
         index: ObjectIndex,
         blocks: &Blocks,
     ) -> bool {
-        let Some(batch) = self.open_batch(view, now, (layer, index), |_| Holders::default()) else {
+        let Some(batch) = self.open_batch(cx, (layer, index), |_| Holders::default()) else {
             return false;
         };
         let mut is_news = false;
@@ -152,16 +149,15 @@ impl Floors {
         }
     }
 
-    /// The holders of those writes to the disk whose check must wait for their slot, unless they have been taken before.
-    pub(crate) fn take_stalled(
+    /// The holders of those writes to the disk whose check has yet to begin, unless they have been taken before.
+    pub(crate) fn take_undeposited(
         &mut self,
         view: &Excerpt,
         progress: &Progress,
         now: Time,
         disk: DiskId,
     ) -> Vec<Boot> {
-        let is_stalled = |it: &Batch| it.awaits_check(view) && view.is_stalled(it.origin.slot);
-        let new = self.of_mut(disk).filter(|it| it.trace == Trace::None && is_stalled(it));
+        let new = self.of_mut(disk).filter(|it| it.trace == Trace::None && it.awaits_check(view));
         leave_trace(new.filter(|it| it.needs_trace(view, progress, now)), Trace::Deposited)
     }
 
@@ -242,10 +238,10 @@ impl Floors {
     /// A batch's origin takes many look-ups, and one for each snapshot. It cannot change until the state does.
     fn batch_for_write(
         &mut self,
-        view: &Excerpt,
-        now: Time,
+        cx: &Context,
         (layer, index): (LayerId, ObjectIndex),
     ) -> Option<&mut Batch> {
+        let (view, now) = (&cx.view, cx.now);
         let disk = view.disk_of_layer(layer)?;
         let slot = (disk.id, disk.slot_of(index));
         let is_current = |it: &Batch| {
@@ -255,20 +251,20 @@ impl Floors {
         if now < self.sweep_at && self.batches.get(&slot).and_then(|it| it.last()).is_some_and(is_current) {
             return self.batches.get_mut(&slot)?.last_mut();
         }
-        let batch = self.open_batch(view, now, (layer, index), |slot| Holders::of(view, slot))?;
+        let batch = self.open_batch(cx, (layer, index), |slot| Holders::of(view, slot))?;
         batch.current_at = Some(view.position());
         Some(batch)
     }
 
     fn open_batch(
         &mut self,
-        view: &Excerpt,
-        now: Time,
+        cx: &Context,
         (layer, index): (LayerId, ObjectIndex),
         holders_of: impl FnOnce(SlotId) -> Holders,
     ) -> Option<&mut Batch> {
+        let (view, now) = (&cx.view, cx.now);
         if self.sweep_at <= now {
-            self.sweep(view, now);
+            self.sweep(cx);
         }
         let (disk, overrides) = view.disk_of_layer(layer).zip(Overrides::of(view, layer))?;
         let slot = disk.slot_of(index);
@@ -305,17 +301,20 @@ impl Floors {
     }
 
     /// Forgets the writes whose loss the cluster would notice by now.
-    fn sweep(&mut self, view: &Excerpt, now: Time) {
+    fn sweep(&mut self, cx: &Context) {
+        let (view, now) = (&cx.view, cx.now);
         (self.sweeps, self.sweep_at) = (self.sweeps + 1, now + view.settings().lease);
         self.counted = (self.counted.0 + u64::from(view.position() > self.counted.1), view.position());
         let in_doubt = self.batches.values().flatten().filter(|it| it.is_in_doubt(view));
         let mut beginnings = Vec::from_iter(in_doubt.map(|it| it.began));
         beginnings.sort_unstable();
-        let too_old = beginnings.into_iter().nth_back(MAX_BATCHES_IN_DOUBT);
-        self.batches.retain(|_, batches| {
+        let too_old = beginnings.into_iter().nth_back(cx.tuning.batches_in_doubt);
+        self.batches.retain(|&(disk, _), batches| {
+            let is_attached = || view.disk(disk).is_some_and(|it| it.attachment == Some(cx.me));
             batches.retain(|it| {
                 self.counted.0 < it.counted + SWEEPS_UNTIL_HEARD
                     || (it.is_in_doubt(view) && Some(it.began) > too_old)
+                    || (it.is_owed_a_check(view) && is_attached())
             });
             for batch in batches.iter_mut() {
                 batch.origin.overrides.follow_flattening(view, batch.origin.layer);

@@ -30,7 +30,7 @@ impl Operation {
             IoTarget::Unattached(_) => false,
             IoTarget::Snapshot { .. } => true,
         };
-        if is_acknowledged && io.floors.note_damage(&cx.view, cx.now, layer, self.piece.index, found) {
+        if is_acknowledged && io.floors.note_damage(cx, layer, self.piece.index, found) {
             tracing::error!(
                 disk = cx.view.disk(self.io_target.disk()).map(|disk| &disk.name),
                 offset = self.piece.index.offset() + u64::from(self.piece.range.start) * BLOCK_BYTES as u64,

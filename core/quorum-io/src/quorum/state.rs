@@ -43,7 +43,7 @@ impl QuorumIo {
     /// Notes a write to the layer that a quorum has acknowledged.
     pub(crate) fn note_write(&mut self, cx: &Context, object: (LayerId, ObjectIndex), blocks: &Blocks) {
         let round = self.heartbeats.note_write(cx);
-        self.floors.note_write(&cx.view, cx.now, round, object, blocks);
+        self.floors.note_write(cx, round, object, blocks);
     }
 
     /// The running drives that the voters must hear before they would notice the loss of the disk's writes.

@@ -38,13 +38,13 @@ impl QuorumIo {
         self.withdraw_deposit(cx, disk);
     }
 
-    /// Deposits the watermarks of the writes that the gateway cannot look for yet, in case it dies first. Withdraws them
+    /// Deposits the watermarks of the writes that the gateway has yet to look for, in case it dies first. Withdraws them
     /// once it has looked.
     pub fn review_deposit(&mut self, cx: &mut Context, disk: DiskId) {
         if !cx.view.has(SIGNED_WATERMARKS) {
             return;
         }
-        let holders = self.floors.take_stalled(&cx.view, &self.progress, cx.now, disk);
+        let holders = self.floors.take_undeposited(&cx.view, &self.progress, cx.now, disk);
         let seen = Vec::from_iter(holders.into_iter().filter_map(|it| self.progress.signed(it)));
         for seen in seen.chunks(MAX_IN_AN_EVENT) {
             self.deposits.insert(disk);

@@ -17,7 +17,7 @@ use crate::context::Context;
 #[derive(Debug, Default)]
 pub(super) struct OldCopies {
     copies: BTreeMap<SlotId, OldCopy>,
-    is_any_newly_listed: bool,
+    newly_listed: Vec<SlotId>,
 }
 
 #[derive(Debug)]
@@ -44,13 +44,13 @@ impl OldCopies {
         if let Some(copy) = self.copies.get_mut(&slot).filter(|copy| copy.uncompared.is_none()) {
             copy.uncompared =
                 Some(compare::objects(cx, slot, Group::ALL).iter().map(|it| it.whole).collect());
-            self.is_any_newly_listed = true;
+            self.newly_listed.push(slot);
         }
     }
 
-    /// Whether an old copy has been listed since the last call. The requests for what it lacks need wait no longer.
-    pub(super) fn take_newly_listed(&mut self) -> bool {
-        mem::take(&mut self.is_any_newly_listed)
+    /// The old copies that have been listed since the last call. The requests for what they lack need wait no longer.
+    pub(super) fn take_newly_listed(&mut self) -> Vec<SlotId> {
+        mem::take(&mut self.newly_listed)
     }
 
     pub(super) fn is_uncompared(&self, slot: SlotId, whole: WholeObject) -> bool {

@@ -39,6 +39,8 @@ pub(crate) fn force_back_to(cluster: &mut Cluster, stale: HostId, held: &[Interc
         for &interception in held {
             cluster.lose(interception);
         }
+        // Otherwise a packet with one of the lost entries could outlast the blackout, and stop the gateway that gets it.
+        cluster.run_for(MOMENT);
     });
 }
 

@@ -18,7 +18,7 @@ impl Scheduler {
                 self.without_space.contains(&scope),
                 task.lacks_space && task.goal.reason.is_degraded()
             );
-            let is_queued = self.queued.get(&task.goal.queue()).is_some_and(|queue| queue.contains(&scope));
+            let is_queued = self.queued.get(&task.goal.queue()).is_some_and(|queue| queue.contains(scope));
             assert!(
                 !task.is_waiting() || is_queued || self.parked.contains(&scope),
                 "nothing will wake {task:?}"

@@ -4,19 +4,20 @@
 //! name tasks that have ended, which are skipped when their turn comes.
 
 mod invariants;
+mod line;
 mod queries;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
-use std::ops::Bound;
 use std::time::Duration;
 
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{DriveId, Epoch, SlotId, Time};
-use paddock_wire::Reply;
+use paddock_wire::{Class, Reply};
 use tracing::debug;
 
+use self::line::{Line, Turn};
 use self::queries::hearing;
 use super::anti_entropy::SLOTS_PER_VISIT;
 use super::goal::{FillKind, Goal, Priority, Queue, Reason, Scope};
@@ -35,6 +36,8 @@ use crate::job::StepId;
 
 /// Tasks that wait for late sources do not count against `max_tasks`. No more of them begin once this many times as many run.
 const LATE_TASK_FACTOR: usize = 8;
+/// The objects of background requests take only this fraction of the places, so that a guest's finds one.
+const BACKGROUND_DIVISOR: usize = 4;
 /// A levelling that keeps failing is called off after this many walks, since its quorum leaves no choice of seats. So is
 /// a fill for which another drive's waits.
 const MAX_FAILED_WALKS: u32 = 5;
@@ -55,7 +58,7 @@ pub(super) struct Scheduler {
     /// When those with late sources next look for others.
     review_at: Option<Time>,
     /// Tasks that wait for their turn.
-    queued: BTreeMap<Queue, BTreeSet<Scope>>,
+    queued: BTreeMap<Queue, Line>,
     /// Tasks that wait for a source or for space. They are woken at `unpark_at`.
     parked: BTreeSet<Scope>,
     unpark_at: Option<Time>,
@@ -136,6 +139,21 @@ impl Scheduler {
         self.queued.entry(goal.queue()).or_default().insert(scope);
     }
 
+    /// The same for an object, for which a request of this class waits.
+    pub(super) fn request(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        scope: Scope,
+        reason: Reason,
+        class: Class,
+    ) {
+        self.set(cx, scope, reason);
+        if let Some(task) = self.tasks.get(&scope) {
+            let turn = Turn { is_background: class == Class::Background, since: cx.now };
+            self.queued.entry(task.goal.queue()).or_default().claim(scope, turn);
+        }
+    }
+
     fn set_priority(&mut self, scope: Scope, priority: Priority) {
         let Some(task) = self.tasks.get_mut(&scope).filter(|it| it.goal.priority != priority) else { return };
         let earlier = task.goal;
@@ -146,7 +164,7 @@ impl Scheduler {
             self.running.update(task);
             self.runnable.insert(scope);
         } else {
-            self.queued.entry(earlier.queue()).or_default().remove(&scope);
+            self.queued.entry(earlier.queue()).or_default().remove(scope);
             self.queued.entry(task.goal.queue()).or_default().insert(scope);
         }
     }
@@ -228,8 +246,8 @@ impl Scheduler {
             other.queue() == goal.queue()
                 && matches!(other.reason, Reason::Fill { .. } | Reason::Level { .. })
         };
-        let queued = self.queued.get(&goal.queue()).into_iter().flatten();
-        let scopes = self.running.iter().map(|(_, scope)| scope).chain(queued.copied());
+        let queued = self.queued.get(&goal.queue()).into_iter().flat_map(Line::iter);
+        let scopes = self.running.iter().map(|(_, scope)| scope).chain(queued);
         goal.priority == Priority::Repair
             && self.counts.urgent_moves > 0
             && scopes.filter_map(|it| self.tasks.get(&it)).any(is_like_it)
@@ -336,16 +354,23 @@ impl Scheduler {
     fn dequeue(&mut self, cx: &Context<impl BlockStore>) -> Option<Scope> {
         // Tasks that need a hung seat must not hold up those that have a prompt source. See `Self::can_begin`.
         let has_capacity = |priority: Priority| self.running.load(priority).prompt < cx.tuning.max_tasks;
-        let may_start =
-            |queue: &Queue| has_capacity(queue.priority) && (!queue.is_bulk || self.starts.may_begin(cx));
-        let (&queue, scopes) =
-            self.queued.iter().find(|(queue, scopes)| !scopes.is_empty() && may_start(queue))?;
+        let has_background_place = |line: &Line| {
+            let objects = self.running.iter().take_while(|&(priority, _)| priority == Priority::Request);
+            let taken = objects.filter(|&(_, it)| line.is_background(it) && !self.tasks[&it].is_late());
+            taken.count() < cx.tuning.max_tasks.div_ceil(BACKGROUND_DIVISOR)
+                && self.running.load(Priority::Request).all < max_running(cx) / 2
+        };
+        let may_start = |queue: &Queue, line: &Line| {
+            has_capacity(queue.priority)
+                && (!line.is_background_next() || has_background_place(line))
+                && (!queue.is_bulk || self.starts.may_begin(cx))
+        };
+        let (&queue, _) =
+            self.queued.iter().find(|(queue, line)| !line.is_empty() && may_start(queue, line))?;
         // Anti-entropy continues from where it was. If it always took the lowest slot, each visit's low slots
         // could keep overtaking the high slots that a late peer has held up.
         let last = self.anti_entropy_cursor.filter(|_| queue.is_anti_entropy);
-        let next = last.and_then(|last| scopes.range((Bound::Excluded(last), Bound::Unbounded)).next());
-        let scope = *next.or(scopes.first())?;
-        self.queued.get_mut(&queue)?.take(&scope)
+        self.queued.get_mut(&queue)?.pop(last)
     }
 
     /// Whether the task has enough sources that are worth asking now. Anti-entropy must not use up the tasks on a peer
@@ -489,6 +514,9 @@ impl Scheduler {
         self.running.remove(task.goal.priority, scope);
         self.without_space.remove(&scope);
         self.runnable.remove(&scope);
+        if let Some(line) = self.queued.get_mut(&task.goal.queue()) {
+            line.forget(scope);
+        }
         Some(task)
     }
 }

@@ -116,6 +116,28 @@ fn the_loss_of_a_write_is_noticed_if_it_was_made_before_a_succession_was_prepare
     });
 }
 
+/// A gateway with thousands of written slots has more batches in doubt than it keeps.
+#[test]
+fn writes_to_other_disks_do_not_push_out_a_floor_whose_check_is_waiting() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|it| it.gateway.batches_in_doubt = 0));
+    let [first, second, _] = cluster.replicas(block);
+    let nodes = [first, second];
+    let disks = Vec::from_iter((0..10).map(|nth| cluster.create_disk(&format!("db-{nth}"))));
+    let is_sound = |&it: &Block| !nodes.iter().all(|node| cluster.replicas(it).contains(node));
+    let sound = disks.into_iter().find(is_sound).expect("the disks are spread over all nodes");
+    let other = cluster.open(guest.gateway, sound);
+    let losers = two_losers(&mut cluster, block);
+    cluster.write_to(&nodes, guest, block, "tuesday");
+    cluster.stop_all(&nodes, Ending::PowerLoss);
+    for _ in 0..12 {
+        cluster.write(other, sound, "later");
+        cluster.run_for(cluster.lease());
+    }
+    go_back(&mut cluster, losers);
+
+    assert_fails(&mut cluster, guest, block);
+}
+
 /// Each snapshot begins a batch.
 #[test]
 fn later_batches_do_not_push_out_the_floor_of_such_a_write() {

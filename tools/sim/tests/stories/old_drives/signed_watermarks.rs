@@ -6,7 +6,7 @@ use std::time::Duration;
 use paddock_gateway::IoError;
 use paddock_health::Code;
 use paddock_membership::{Access, Command, Event, Role};
-use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Interception, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Interception, Thread, Traffic};
 use paddock_types::{Signature, SignedWatermark, Watermark};
 
 use super::floors::{end_the_wait, go_back, stop, two_losers};
@@ -108,6 +108,22 @@ fn a_gateway_that_has_found_its_lost_write_leaves_no_deposit_behind() {
 
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+/// The gateway hears only afterwards that the slot has stalled. Its check may still have to wait for its turn.
+#[test]
+fn a_gateway_deposits_the_watermarks_for_as_long_as_its_check_takes() {
+    let (mut cluster, guest, _, losers) = write_to_two();
+    let nodes = losers.each_ref().map(|it| it.0);
+    cluster.pause(guest.gateway, &[Thread::Data]);
+    go_back(&mut cluster, losers);
+    cluster.wait_until(|cluster| nodes.iter().all(|&it| cluster.takes_requests(it)));
+    let reads = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    cluster.resume(guest.gateway);
+
+    assert!(cluster.comes_within(cluster.lease(), |cluster| !cluster.state().deposits.is_empty()));
+    cluster.release(reads);
+    cluster.wait_until(|cluster| cluster.state().deposits.is_empty());
 }
 
 /// The blackout takes the voters' notes of the heartbeats that the gateway has asked for.

@@ -1,0 +1,113 @@
+//! A guest waits no longer, and a drive does no more for each request, when ten times as many disks are open.
+
+use std::time::Duration;
+
+use paddock_sim::story::{Block, Cluster, Guest, HostId, Thread, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+
+use crate::{MOMENT, seven_nodes};
+
+const OBJECTS: u64 = 64;
+
+/// Disks with writes to all their objects that `pair` holds, each with its guest and those objects' first blocks.
+struct Fleet {
+    cluster: Cluster,
+    pair: [HostId; 2],
+    disks: Vec<(Guest, Vec<Block>)>,
+}
+
+fn fleet(disks: usize) -> Fleet {
+    let sim = seven_nodes().without_spares().drive_delay(Duration::from_millis(2));
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let others = cluster.nodes_but(&[cluster.leader().expect("the cluster has started")]);
+    let pair = [others[0], others[1]];
+    let mut written = Vec::new();
+    while written.len() < disks {
+        let first =
+            cluster.create_disk_of(&format!("vm-{}", cluster.age().as_micros()), OBJECTS * OBJECT_BYTES);
+        let blocks = (0..OBJECTS).map(|object| first.plus(object * u64::from(OBJECT_BLOCKS)));
+        let blocks =
+            Vec::from_iter(blocks.filter(|&it| pair.iter().all(|node| cluster.replicas(it).contains(node))));
+        if !blocks.is_empty() {
+            written.push((cluster.open(cluster.gateway(1), first), blocks));
+        }
+    }
+    let all = written.iter().flat_map(|(guest, blocks)| blocks.iter().map(move |&block| (*guest, block)));
+    for write in Vec::from_iter(all.map(|(guest, block)| cluster.begin_write(guest, block, "monday"))) {
+        assert!(cluster.finish(write).is_ok());
+    }
+    Fleet { cluster, pair, disks: written }
+}
+
+impl Fleet {
+    /// Both nodes freeze until they are reported gone. They are then about to rejoin.
+    fn raise_false_alarm(&mut self) {
+        let Self { cluster, pair, .. } = self;
+        pair.iter().for_each(|&node| cluster.pause(node, Thread::ALL));
+        cluster.wait_until(|cluster| pair.iter().all(|&node| !cluster.member(node).state.is_present()));
+        cluster.run_for(MOMENT);
+        pair.iter().for_each(|&node| cluster.resume(node));
+    }
+
+    fn await_rejoins(&mut self) {
+        let is_back =
+            |cluster: &Cluster, node| cluster.member(node).state.is_present() && cluster.takes_requests(node);
+        self.cluster.wait_until(|cluster| self.pair.iter().all(|&node| is_back(cluster, node)));
+    }
+}
+
+/// How often the rejoined drives try each held read, when every guest reads all its objects.
+fn tries_of_each_held_read(disks: usize) -> u64 {
+    let mut fleet = fleet(disks);
+    let resyncs = fleet.cluster.intercept_all(Traffic::Resyncs);
+    fleet.raise_false_alarm();
+    fleet.await_rejoins();
+    let Fleet { mut cluster, pair, disks } = fleet;
+    let all = disks.iter().flat_map(|(guest, blocks)| blocks.iter().map(move |&block| (*guest, block)));
+    let reads = Vec::from_iter(all.map(|(guest, block)| cluster.begin_read(guest, block)));
+    cluster.run_for(MOMENT / 10);
+    let tries =
+        |cluster: &Cluster| pair.iter().map(|&it| cluster.counters(it).held_request_tries).sum::<u64>();
+    let before = tries(&cluster);
+
+    cluster.release_in_order(resyncs);
+    for &read in &reads {
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    }
+    assert!(tries(&cluster) > before, "no read was held");
+    (tries(&cluster) - before).div_ceil(reads.len() as u64)
+}
+
+#[test]
+fn the_end_of_a_resync_has_only_the_requests_for_its_own_objects_tried_again() {
+    let tries = [5, 50].map(tries_of_each_held_read);
+    assert!(tries.iter().all(|&it| it <= 4), "{tries:?}");
+}
+
+/// How long a guest waits once the rejoined drives can resync, if its slot has the highest number.
+fn wait_beside_floor_checks(disks: usize) -> Duration {
+    let mut fleet = fleet(disks);
+    let all = fleet.disks.iter().map(|(guest, blocks)| (*guest, blocks[0]));
+    let (guest, block) = all.max_by_key(|&(_, it)| fleet.cluster.slot_id(it)).expect("there are disks");
+    let resyncs = fleet.cluster.intercept_all(Traffic::Resyncs);
+    fleet.raise_false_alarm();
+    fleet.await_rejoins();
+    let Fleet { mut cluster, pair, .. } = fleet;
+    pair.iter().for_each(|&node| cluster.move_away(node, Duration::from_millis(2)));
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(MOMENT / 15);
+
+    cluster.release(resyncs);
+    let began = cluster.age();
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    let waited = cluster.age() - began;
+    assert!(!cluster.state().deposits.is_empty(), "no check was under way");
+    cluster.wait_until(|cluster| cluster.state().deposits.is_empty());
+    waited
+}
+
+#[test]
+fn a_guest_does_not_wait_for_the_floor_checks_of_other_disks_after_a_rejoin() {
+    let [few, many] = [5, 50].map(wait_beside_floor_checks);
+    assert!(many < few * 2 && many < MOMENT / 10, "{few:?} beside few disks, and {many:?} beside many");
+}
