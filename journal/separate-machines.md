@@ -81,3 +81,11 @@ A hundred hosts of 8 cores with ten nodes each, and fifty of 4 cores with one ga
 
 **For the release: does a wave now begin, and do cheaper arrivals and a quicker start shorten the guests' stalls?** One machine shows that the steps cost less, but not whether guests waited for those steps or for the handshakes beside them.
 The fourth run has the third's machines and load, since fewer hosts would not compare, and the first run's fuller ones lost every event to their tunnels. It leaves out the false alarm, the joins and the full rate, for which nothing has changed.
+
+## With every disk open
+
+**With 1,000 nodes, 1,000 gateways and 200,000 open disks, how much of a stall is Paddock's? And why did rejoins take 8 to 13 s, and a cold start 48 s or more?**
+[One machine](time-with-open-disks.md) holds 40 nodes, 255 gateways and 40,000 open disks. It shows neither a voter that feeds 125 gateways, nor a gateway whose disks lie on 4,000 drives.
+
+The storage hosts are those of the earlier runs. Fifty load hosts of six cores have twenty gateways each. The guests make 30,000 requests a second, and not 75,000, to keep the tunnels calm.
+Each load host also times bare quorums, so that each stall can be set against what the testbed took at that moment. Seven hosts first rehearse the steps.

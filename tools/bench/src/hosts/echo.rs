@@ -1,13 +1,16 @@
 //! What the testbed alone costs: round trips of bare UDP packets, and how late a sleeping thread wakes.
 //!
-//! A guest's request can be no quicker than these, so they tell a stall of the product from one of its hosts.
+//! A guest's request can be no quicker than these, so they tell a stall of the product from one of its hosts. Like a
+//! write, each question goes to three hosts, and the second answer makes a quorum.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::records::Histogram;
@@ -16,17 +19,20 @@ const PORT: u16 = 7598;
 const INTERVAL: Duration = Duration::from_millis(5);
 const QUESTION: u8 = 0;
 const ANSWER: u8 = 1;
+const COPIES: usize = 3;
+const QUORUM: usize = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Delays {
     pub(super) round_trips: Histogram,
+    pub(super) quorums: Histogram,
     pub(super) latest_wake_micros: u64,
 }
 
 pub(super) struct Echo(Arc<Mutex<Delays>>);
 
 impl Echo {
-    /// Answers other hosts' packets, and sends its own to each of `peers` in turn, until the process ends.
+    /// Answers other hosts' packets, and sends its own to `peers` at random, until the process ends.
     pub(super) fn start(address: IpAddr, peers: Vec<IpAddr>) -> io::Result<Self> {
         let (socket, start) = (UdpSocket::bind((address, PORT))?, Instant::now());
         let delays = Arc::<Mutex<Delays>>::default();
@@ -42,13 +48,12 @@ impl Echo {
 }
 
 fn ask(socket: &UdpSocket, peers: &[IpAddr], start: Instant, delays: &Mutex<Delays>) {
-    let mut peers = peers.iter().cycle();
     loop {
         let asleep = Instant::now();
         thread::sleep(INTERVAL);
         let late = micros(asleep.elapsed().saturating_sub(INTERVAL));
-        if let Some(&peer) = peers.next() {
-            let packet = [&[QUESTION][..], &micros(start.elapsed()).to_le_bytes()].concat();
+        let packet = [&[QUESTION][..], &micros(start.elapsed()).to_le_bytes()].concat();
+        for &peer in peers.choose_multiple(&mut rand::rng(), COPIES) {
             // A host that is down only goes uncounted.
             let _ = socket.send_to(&packet, (peer, PORT));
         }
@@ -58,7 +63,7 @@ fn ask(socket: &UdpSocket, peers: &[IpAddr], start: Instant, delays: &Mutex<Dela
 }
 
 fn answer(socket: &UdpSocket, start: Instant, delays: &Mutex<Delays>) {
-    let mut packet = [0; 9];
+    let (mut packet, mut answers) = ([0; 9], BTreeMap::<_, usize>::new());
     while let Ok((_, from)) = socket.recv_from(&mut packet) {
         let [kind, sent @ ..] = packet;
         if kind == QUESTION {
@@ -66,7 +71,15 @@ fn answer(socket: &UdpSocket, start: Instant, delays: &Mutex<Delays>) {
             let _ = socket.send_to(&packet, from);
         } else {
             let round_trip = micros(start.elapsed()).saturating_sub(u64::from_le_bytes(sent));
-            delays.lock().expect("no thread panics").round_trips.record(round_trip, 1);
+            let mut delays = delays.lock().expect("no thread panics");
+            delays.round_trips.record(round_trip, 1);
+            let count = answers.entry(sent).or_default();
+            *count += 1;
+            match *count {
+                QUORUM => delays.quorums.record(round_trip, 1),
+                COPIES => _ = answers.remove(&sent),
+                _ => {}
+            }
         }
     }
 }

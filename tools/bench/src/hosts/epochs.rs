@@ -1,4 +1,4 @@
-//! How long each epoch took to reach every node, as read from the logs of all hosts.
+//! How long each epoch took to reach every node and gateway, as read from the logs of all hosts.
 //!
 //! The hosts' clocks disagree by about as much as an epoch takes to spread. So each host's clock error is
 //! estimated from the epochs themselves, and every time is given both with and without that correction.
@@ -23,6 +23,7 @@ struct Epoch {
     /// By the nodes that were present before it. A node that is rejoining installs old epochs long after they
     /// were made, which says nothing about how fast they spread.
     installs: Vec<Stamped>,
+    gateways_installs: Vec<Stamped>,
     /// When each node whose state it changed had asked for that change.
     requests: Vec<Stamped>,
     /// How many nodes entered each state.
@@ -33,7 +34,13 @@ struct Epoch {
 pub(super) struct Epochs(BTreeMap<u64, Epoch>);
 
 impl Epochs {
-    /// Adds what one process has logged, over all its starts.
+    pub(super) fn read_gateway_log(&mut self, host: usize, log: &str) {
+        for (at, (number, _)) in log.lines().filter_map(|line| time_of(line).zip(installed_epoch(line))) {
+            self.0.entry(number).or_default().gateways_installs.push(Stamped { host, at });
+        }
+    }
+
+    /// Adds what one node has logged, over all its starts.
     pub(super) fn read_log(&mut self, host: usize, log: &str) {
         let (mut is_present, mut request) = (false, None);
         for line in log.lines() {
@@ -70,37 +77,53 @@ impl Epochs {
             let (corrected, raw) = (milliseconds(&corrected)?, milliseconds(&|stamped| stamped.at)?);
             Some(format!("{corrected:.0} ms ({raw:.0} by the hosts' clocks)"))
         };
-        let describe = |(number, Epoch { installs, requests, new_states }): (&u64, &Epoch)| {
-            let mut text =
-                format!("epoch {number} reached {} nodes in {}", installs.len(), span(installs, installs)?);
-            let mut times = Vec::from_iter(installs.iter().map(corrected));
-            times.sort_unstable();
-            let [half, most] = [50, 90].map(|percent| (share_of(&times, percent) - times[0]) / 1000);
-            text += &format!(", half in {half} and 90% in {most}");
-            for (state, count) in new_states {
-                text += &format!("; {count} {state}");
-            }
-            if let Some(span) = span(requests, installs) {
-                text += &format!("; {span} after the first request");
-            }
-            Some((installs.iter().map(|install| install.at).min()?, text))
-        };
+        let describe =
+            |(number, Epoch { installs, gateways_installs, requests, new_states }): (&u64, &Epoch)| {
+                let mut text = format!(
+                    "epoch {number} reached {} nodes in {}",
+                    installs.len(),
+                    span(installs, installs)?
+                );
+                let mut times = Vec::from_iter(installs.iter().map(corrected));
+                times.sort_unstable();
+                let [half, most] = [50, 90].map(|percent| (share_of(&times, percent) - times[0]) / 1000);
+                text += &format!(", half in {half} and 90% in {most}");
+                let mut lags =
+                    Vec::from_iter(gateways_installs.iter().map(|it| (corrected(it) - times[0]) / 1000));
+                lags.sort_unstable();
+                if let Some(last) = lags.last() {
+                    let [half, most] = [50, 90].map(|percent| share_of(&lags, percent));
+                    text += &format!("; {} gateways in {last}, half in {half} and 90% in {most}", lags.len());
+                }
+                for (state, count) in new_states {
+                    text += &format!("; {count} {state}");
+                }
+                if let Some(span) = span(requests, installs) {
+                    text += &format!("; {span} after the first request");
+                }
+                Some((installs.iter().map(|install| install.at).min()?, text))
+            };
         self.0.iter().filter_map(describe).collect()
     }
 
     /// For each host, how much later than the median node its nodes usually say that they installed an epoch.
     ///
     /// That lag is taken for the error of the host's clock, so a real delay that a host has at every epoch is
-    /// hidden too.
+    /// hidden too. Gateways are often late, so a load host's error is the least lag that it has ever had.
     fn clock_errors(&self) -> BTreeMap<usize, Micros> {
         let mut lags = BTreeMap::<usize, Vec<Micros>>::new();
-        for Epoch { installs, .. } in self.0.values().filter(|epoch| !epoch.installs.is_empty()) {
+        let mut least_lags = BTreeMap::<usize, Micros>::new();
+        for Epoch { installs, gateways_installs, .. } in self.0.values().filter(|it| !it.installs.is_empty())
+        {
             let median = low_median(installs.iter().map(|install| install.at).collect());
             for install in installs {
                 lags.entry(install.host).or_default().push(install.at - median);
             }
+            for &Stamped { host, at } in gateways_installs {
+                least_lags.entry(host).and_modify(|it| *it = (at - median).min(*it)).or_insert(at - median);
+            }
         }
-        lags.into_iter().map(|(host, lags)| (host, low_median(lags))).collect()
+        lags.into_iter().map(|(host, lags)| (host, low_median(lags))).chain(least_lags).collect()
     }
 }
 
@@ -144,15 +167,18 @@ mod tests {
         let mut epochs = Epochs::default();
         epochs.read_log(0, &log(0, 0));
         epochs.read_log(1, &log(50, 7));
+        epochs.read_gateway_log(2, &log(200, 30));
 
         let texts: Vec<_> = epochs.timeline().into_iter().map(|(_, text)| text).collect();
         assert_eq!(
             texts[0],
-            "epoch 2 reached 2 nodes in 0 ms (50 by the hosts' clocks), half in 0 and 90% in 0"
+            "epoch 2 reached 2 nodes in 0 ms (50 by the hosts' clocks), half in 0 and 90% in 0; \
+             1 gateways in 0, half in 0 and 90% in 0"
         );
         assert_eq!(
             texts[2],
-            "epoch 4 reached 2 nodes in 7 ms (57 by the hosts' clocks), half in 0 and 90% in 7"
+            "epoch 4 reached 2 nodes in 7 ms (57 by the hosts' clocks), half in 0 and 90% in 7; \
+             1 gateways in 30, half in 30 and 90% in 30"
         );
     }
 }

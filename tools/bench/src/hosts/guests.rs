@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::load::Guests;
 use crate::{interrupt, trace};
 
-const INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const INTERVAL: Duration = Duration::from_millis(250);
 /// Sixteen objects give a disk data in all of its slots.
 const SPAN_BYTES: u64 = 64 << 20;
 

@@ -4,6 +4,7 @@
 //! by any means, in the order that docs/benchmarks.md gives. Each host records its logs and results in one folder,
 //! and [`summary`] reads a copy of all those folders.
 
+mod beyond_bare;
 mod echo;
 mod epochs;
 mod guests;
@@ -33,14 +34,16 @@ use rustix::process::Signal;
 use self::echo::Echo;
 use self::processes::StopSignal;
 use self::records::Records;
-use crate::entries;
 use crate::error::{Error, cannot};
+use crate::holders::{Holders, Writes};
 use crate::system::{LARGE_DISK_BYTES, Program, process};
+use crate::{entries, interrupt};
 
 /// Node N of a host listens on these ports plus N.
 const NODE_PORT_BASE: u16 = 7400;
 const NODE_METRICS_PORT_BASE: u16 = 7600;
-const GATEWAY_METRICS_PORT: u16 = 7599;
+/// The same for gateway N.
+const GATEWAY_METRICS_PORT_BASE: u16 = 7800;
 const TOKEN_SECONDS: u32 = 24 * 60 * 60;
 /// The file in the logs folder that says when this host's nodes were started and stopped.
 const ACTIONS_FILE: &str = "actions";
@@ -54,7 +57,8 @@ const VERDICTS_FILE: &str = "verdicts.jsonl";
 const WATCH_FILE: &str = "host.jsonl";
 /// The name of every node begins with this, and that of no other process.
 const NODE_PREFIX: &str = "h";
-/// The folders that hold the process ids of the load and of the sampler.
+/// The folders that hold the process ids of the load, of the holder of idle disks, and of the sampler.
+const HOLD_HOME: &str = "idle";
 const LOAD_HOME: &str = "load";
 const WATCH_HOME: &str = "watch";
 
@@ -91,6 +95,9 @@ struct Host {
     /// How many drives each node has
     #[arg(long, env = "BENCH_DRIVES", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     drives: u8,
+    /// How many gateways each load host has. Its disks are dealt out to them
+    #[arg(long, env = "BENCH_GATEWAYS", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..199))]
+    gateways: u16,
     /// Where to keep configurations and data
     #[arg(long, env = "BENCH_DIR", default_value = "/dev/shm/paddock-bench", value_name = "FOLDER")]
     dir: PathBuf,
@@ -141,14 +148,18 @@ enum Step {
         #[arg(value_parser = parse_duration)]
         duration: Duration,
     },
-    /// On a load host: set a gateway up and start it, with the token on standard input
+    /// On a load host: set its gateways up and start them, with the token on standard input
     Gateway,
-    /// On a load host: replace the gateway, while its guests stay connected
+    /// On a load host: replace the first gateway, while its guests stay connected
     ReplaceGateway,
     /// On a load host: load the disks load-HOST-1 to load-HOST-COUNT, and check every answer
     Load(guests::Args),
     /// On a load host: end the load, and wait for its verdict
     EndLoad,
+    /// On a load host: open the disks idle-HOST-1 to idle-HOST-COUNT, write to all their slots, and keep them open
+    Hold { count: u32 },
+    /// On a load host: close all those disks at once
+    EndHold,
     /// On every host: record where its time goes, until `clean`
     Watch {
         /// Time bare round trips to these hosts, which must be watched too
@@ -206,10 +217,12 @@ pub(crate) fn run(Args { host, phase, step }: &Args) -> Result<bool, Error> {
         Step::Resume(nodes) => host.signal("resume", nodes, Signal::CONT)?,
         Step::Follow { duration, interval } => host.follow(*duration, *interval)?,
         Step::Confine { duration } => processes::confine(&entries(&host.dir), *duration)?,
-        Step::Gateway => host.start_gateway()?,
+        Step::Gateway => host.start_gateways()?,
         Step::ReplaceGateway => host.replace_gateway()?,
         Step::Load(args) => return host.load(args),
         Step::EndLoad => processes::stop(&[host.dir.join(LOAD_HOME)], StopSignal::Term)?,
+        Step::Hold { count } => host.hold(*count)?,
+        Step::EndHold => processes::stop(&[host.dir.join(HOLD_HOME)], StopSignal::Term)?,
         Step::Watch { peers } => host.watch(peers)?,
         Step::Rest { duration } => thread::sleep(*duration),
         Step::Clean => {
@@ -301,16 +314,19 @@ impl Host {
         processes::signal(&self.homes(nodes), signal).map(drop)
     }
 
-    fn start_gateway(&self) -> Result<(), Error> {
-        let (name, token) = (self.gateway_name(), self.token_file()?);
-        let mut join = self.paddock()?;
-        join.args(["join", "gateway", "--token-file"]).arg(token.path());
-        process::run(self.describe_process(&mut join, &name, GATEWAY_METRICS_PORT))?;
-        self.launch("gateway", &name)
+    fn start_gateways(&self) -> Result<(), Error> {
+        let token = self.token_file()?;
+        for number in 1..=self.gateways {
+            let (name, mut join) = (self.gateway_name(number), self.paddock()?);
+            join.args(["join", "gateway", "--token-file"]).arg(token.path());
+            process::run(self.describe_process(&mut join, &name, GATEWAY_METRICS_PORT_BASE + number))?;
+            self.launch("gateway", &name)?;
+        }
+        Ok(())
     }
 
     fn replace_gateway(&self) -> Result<(), Error> {
-        let home = self.dir.join(self.gateway_name());
+        let home = self.dir.join(self.gateway_name(1));
         let mut restart = self.paddock()?;
         restart.args(["gateway", "restart", "--json"]).arg(home.join("gateway.toml"));
         let Restarted { pid } = process::json(&mut restart)?;
@@ -322,12 +338,29 @@ impl Host {
     fn load(&self, args: &guests::Args) -> Result<bool, Error> {
         let _home = processes::adopt_self(&self.dir.join(LOAD_HOME))?;
         self.record_action(LOAD_ACTION)?;
-        let socket = self.socket_of(&self.gateway_name());
-        let uris = (1..=args.count).map(|disk| Uri::unix(&socket, format!("load-{}-{disk}", self.number)));
-        let report = guests::run(args, Disks::used(uris), Records::open(self.logs.join(GUESTS_FILE))?)?;
+        let disks = Disks::used(self.uris("load", args.count));
+        let report = guests::run(args, disks, Records::open(self.logs.join(GUESTS_FILE))?)?;
         Records::open(self.logs.join(VERDICTS_FILE))?.add(&report)?;
         println!("{report}");
         Ok(report.is_clean())
+    }
+
+    /// Runs until SIGTERM.
+    fn hold(&self, count: u32) -> Result<(), Error> {
+        let (_home, began) = (processes::adopt_self(&self.dir.join(HOLD_HOME))?, Instant::now());
+        interrupt::catch()?;
+        let _holders = Holders::open(&self.uris("idle", count), Writes::EverySlot)?;
+        self.record_action(&format!("opened {count} idle disks in {:.1?}", began.elapsed()))?;
+        while interrupt::sleep(Duration::from_secs(1)).is_ok() {}
+        Ok(())
+    }
+
+    fn uris(&self, prefix: &str, count: u32) -> Vec<Uri> {
+        let sockets = (1..=self.gateways).map(|number| self.socket_of(&self.gateway_name(number))).cycle();
+        // With a name of its own, each disk's client is another VM to its gateway.
+        let export = |disk| format!("{prefix}-{}-{disk}/{prefix}-guest-{disk}", self.number);
+        let uri = |(disk, socket): (u32, PathBuf)| Uri::unix(&socket, export(disk));
+        (1..=count).zip(sockets).map(uri).collect()
     }
 
     fn watch(&self, peers: &[IpAddr]) -> Result<(), Error> {
@@ -415,8 +448,8 @@ impl Host {
         format!("{NODE_PREFIX}{}n{number}", self.number)
     }
 
-    fn gateway_name(&self) -> String {
-        format!("g{}", self.number)
+    fn gateway_name(&self, number: u16) -> String {
+        format!("g{}n{number}", self.number)
     }
 }
 

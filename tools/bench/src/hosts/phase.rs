@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use super::beyond_bare::BeyondBare;
 use super::records::{Histogram, Micros};
 use super::run::{HostRecords, Run};
 use super::watch::{CORE_STATES, ProcessUse, Sample, ThreadTime};
@@ -19,6 +20,8 @@ pub(super) struct Phase {
     /// The longest stall of the median load host.
     median_stall_ms: f64,
     bare_round_trips: Delays,
+    bare_quorums: Delays,
+    beyond_bare: BeyondBare,
     /// In the order in which half had finished.
     steps: Vec<Step>,
     /// Of the storage hosts, until 90% had finished the last step.
@@ -68,7 +71,7 @@ struct Shares {
 
 impl Phase {
     pub(super) fn of(run: &Run, name: &str, span: &Range<Micros>) -> Self {
-        let (mut latencies, mut round_trips) = (Histogram::default(), Histogram::default());
+        let [mut latencies, mut round_trips, mut quorums]: [Histogram; _] = Default::default();
         let (mut stalls, mut memory) = (Vec::new(), BTreeMap::new());
         for host in &run.hosts {
             let guests = host.guests.iter().filter(|it| span.contains(&it.at));
@@ -78,6 +81,7 @@ impl Phase {
             }
             for sample in samples_in(host, span) {
                 round_trips.add(&sample.delays.round_trips);
+                quorums.add(&sample.delays.quorums);
                 for (name, &ProcessUse(.., mib)) in nodes_in(sample) {
                     memory.entry(name).and_modify(|most| *most = mib.max(*most)).or_insert(mib);
                 }
@@ -99,6 +103,8 @@ impl Phase {
             requests: Delays { longest_ms: share_of(&stalls, 100), ..Delays::of(&latencies) },
             median_stall_ms: share_of(&stalls, 50),
             bare_round_trips: Delays::of(&round_trips),
+            bare_quorums: Delays::of(&quorums),
+            beyond_bare: BeyondBare::of(&run.hosts, span),
             shares: Shares::of(storage.map(|host| samples_in(host, span).filter(is_early).collect())),
             steps,
             memory_mib: (share_of(&memory, 50), share_of(&memory, 100)),
@@ -222,6 +228,8 @@ impl fmt::Display for Phase {
         writeln!(f, "{name}: {seconds:.1} s, {operations_per_second:.0} operations a second")?;
         writeln!(f, "  requests: {requests}; longest on the median load host {median_stall_ms:.0} ms")?;
         writeln!(f, "  bare round trips: {}", self.bare_round_trips)?;
+        writeln!(f, "  bare quorums: {}", self.bare_quorums)?;
+        writeln!(f, "  {}", self.beyond_bare)?;
         for Step { what, count, half, ninety_percent, last, last_host, its_stolen_percent } in &self.steps {
             write!(f, "  {count} {what}: half {half:.1} s, 90% {ninety_percent:.1} s, last {last:.1} s")?;
             writeln!(f, ", on {last_host}, of whose cores {its_stolen_percent:.0}% were stolen")?;

@@ -66,9 +66,11 @@ impl Run {
             let mut host = HostRecords { name, samples, guests, nodes: Vec::new() };
             for path in entries(logs).iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
                 let log = fs::read_to_string(path).map_err(cannot("read", path))?;
-                run.epochs.read_log(index, &log);
                 if host.stores() {
+                    run.epochs.read_log(index, &log);
                     host.nodes.push(log.lines().filter_map(milestone).collect());
+                } else {
+                    run.epochs.read_gateway_log(index, &log);
                 }
             }
             run.hosts.push(host);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::echo::{Delays, Echo};
 use super::records::{Micros, Records, now};
-use super::{LOAD_HOME, WATCH_HOME, processes};
+use super::{HOLD_HOME, LOAD_HOME, WATCH_HOME, processes};
 use crate::error::Error;
 use crate::system::process;
 use crate::{entries, interrupt};
@@ -24,9 +24,9 @@ pub(super) const CORE_STATES: [&str; 8] =
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sample {
     pub(super) at: Micros,
-    /// By kind, the threads of the host's nodes, gateway and load.
+    /// By kind, the threads of the host's nodes, gateways and load.
     pub(super) threads: BTreeMap<String, ThreadTime>,
-    /// By name, the host's nodes and gateway.
+    /// By name, the host's nodes and gateways.
     pub(super) processes: BTreeMap<String, ProcessUse>,
     /// How much each of the kernel's [counters] has grown.
     pub(super) kernel: BTreeMap<String, u64>,
@@ -86,7 +86,7 @@ fn threads_of(pid: Pid) -> impl Iterator<Item = (PathBuf, ThreadTime)> {
 fn kind_of(process: &str, thread: &Path) -> &'static str {
     let name = fs::read_to_string(thread.join("comm")).unwrap_or_default();
     match name.trim_end().split('-').next().unwrap_or_default() {
-        _ if process == LOAD_HOME => "load",
+        _ if [LOAD_HOME, HOLD_HOME].contains(&process) => "load",
         _ if process == WATCH_HOME => "sampler",
         "control" => "control",
         "liveness" => "liveness",
