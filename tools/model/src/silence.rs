@@ -8,6 +8,9 @@
 //!   Its own departure does not count as the latest, since that epoch does not wait for it.
 //! - Once a take-over is confirmed, the quorum serves only if it has installed that.
 //! - If epochs wait for pledges, as from format 5 on, the quorum stops within a lease of an epoch that it lacks.
+//!
+//! Heartbeats may also go through a *tunnel*, whose relay keeps the answers for as long as it likes, or dies with them. The
+//! promises are the same then, also if the tunnels bring heartbeats and no log, or the other way round.
 
 use clap::ValueEnum;
 use fastrand::Rng;
@@ -43,6 +46,12 @@ pub enum Flaw {
     PledgesAreKept,
     /// A grantor that has restarted catches up without an entry of its own.
     RecoveryNeedsNoEntry,
+    /// A relay answers heartbeats in its own words, so a lease runs from when the relay passes an answer on.
+    RelayRepeatsAnswers,
+    /// An answer from a tunnel counts without the log that it names.
+    RelayedAnswersNeedNoLog,
+    /// The far end of a tunnel need not be the process that the log has, so a relay can lead to a copy of the grantors.
+    TunnelsLeadToCopies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +85,16 @@ struct Host {
     pledged: usize,
     /// The leader has its pledge for the next entry.
     has_pledged: bool,
+    /// The answer that a relay has.
+    relayed: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    /// It counts only for a quorum that has so many entries.
+    needs: usize,
+    /// For how many ticks it would still count.
+    lasts: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +102,11 @@ enum Step {
     Tick,
     Install(Hosts),
     Answer(Hosts),
+    AnswerToRelay(Hosts),
+    /// The relay gets these answers from a copy, whose log has stood still since the run began.
+    AskCopies(Hosts),
+    RelayPassesOn(Hosts),
+    RelayDies,
     Report(Hosts),
     Pledge(Hosts),
     Restart(usize, usize),
@@ -116,10 +140,11 @@ struct World {
 
 /// The first of the seeds that breaks a promise, with its steps.
 pub fn search(seeds: std::ops::Range<u64>, flaw: Option<Flaw>) -> Option<(u64, String)> {
-    seeds.into_iter().find_map(|seed| Some((seed, run(seed, flaw, false).or_else(|| run(seed, flaw, true))?)))
+    let modes = |seed: u64| [(false, false), (true, false), (seed.is_multiple_of(2), true)].into_iter();
+    seeds.into_iter().find_map(|seed| Some((seed, modes(seed).find_map(|mode| run(seed, flaw, mode))?)))
 }
 
-fn run(seed: u64, flaw: Option<Flaw>, has_pledges: bool) -> Option<String> {
+fn run(seed: u64, flaw: Option<Flaw>, (has_pledges, has_tunnels): (bool, bool)) -> Option<String> {
     let mut rng = Rng::with_seed(seed);
     let (mut world, mut steps) = (World { flaw, has_pledges, ..World::default() }, Vec::new());
     // A run has changes of the grantors or restarts, since one restart is allowed for only in an even number.
@@ -130,6 +155,13 @@ fn run(seed: u64, flaw: Option<Flaw>, has_pledges: bool) -> Option<String> {
         let step = match rng.u8(..if has_pledges { 23 } else { 20 }) {
             0..3 => Step::Tick,
             3..5 => Step::Install(hosts),
+            5..8 if has_tunnels => match rng.u8(..12) {
+                0..4 => Step::AnswerToRelay(hosts),
+                4..9 => Step::RelayPassesOn(hosts),
+                9 => Step::AskCopies(hosts),
+                10 => Step::RelayDies,
+                _ => Step::Answer(hosts),
+            },
             5..8 => Step::Answer(hosts),
             8..10 => Step::Report(hosts),
             10..13 if has_changes => Step::Commit(Entry::Toggle(rng.usize(..HOSTS))),
@@ -201,6 +233,14 @@ impl World {
             Step::Tick => self.tick(),
             Step::Install(hosts) => each(hosts).for_each(|it| self.hosts[it].installed = head),
             Step::Answer(hosts) => each(hosts).for_each(|it| self.answer(it)),
+            Step::AnswerToRelay(hosts) => each(hosts).for_each(|it| self.answer_to_relay(it)),
+            Step::AskCopies(hosts) => {
+                require(self.has(Flaw::TunnelsLeadToCopies))?;
+                each(hosts)
+                    .for_each(|it| self.hosts[it].relayed = Some(Answer { needs: 0, lasts: LEASE_TICKS }));
+            }
+            Step::RelayPassesOn(hosts) => each(hosts).for_each(|it| self.pass_on(it)),
+            Step::RelayDies => self.hosts.iter_mut().for_each(|it| it.relayed = None),
             Step::Report(hosts) => {
                 let forgets = self.has(Flaw::GrantsAreForgotten);
                 for host in each(hosts) {
@@ -251,6 +291,7 @@ impl World {
         for host in &mut self.hosts {
             (host.granted, host.remembered) =
                 (host.granted.saturating_sub(1), host.remembered.saturating_sub(1));
+            host.relayed = host.relayed.map(|it| Answer { lasts: it.lasts.saturating_sub(1), ..it });
         }
         self.lease = self.lease.saturating_sub(1);
         self.ages.iter_mut().for_each(|age| *age += 1);
@@ -271,6 +312,26 @@ impl World {
             if self.departure().is_none_or(|departure| installed < departure) {
                 self.hosts[host].remembered = LEASE_TICKS;
             }
+        }
+    }
+
+    /// The grantor cannot know whether its answer will count, and remembers it all the same.
+    fn answer_to_relay(&mut self, host: usize) {
+        let departure = self.departure().unwrap_or(usize::MAX);
+        let host = &mut self.hosts[host];
+        if !host.is_restarting {
+            host.relayed = Some(Answer { needs: host.installed.max(host.pledged), lasts: LEASE_TICKS });
+            if host.installed < departure {
+                host.remembered = LEASE_TICKS;
+            }
+        }
+    }
+
+    fn pass_on(&mut self, host: usize) {
+        let Some(Answer { needs, lasts }) = self.hosts[host].relayed else { return };
+        if needs <= self.quorum_installed || self.has(Flaw::RelayedAnswersNeedNoLog) {
+            let lasts = if self.has(Flaw::RelayRepeatsAnswers) { LEASE_TICKS } else { lasts };
+            self.hosts[host].granted = self.hosts[host].granted.max(lasts);
         }
     }
 
