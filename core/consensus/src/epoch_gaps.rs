@@ -12,7 +12,7 @@ use std::mem;
 use std::time::Duration;
 
 use paddock_membership::{Command, Event, Move, Report, Reports, Standing, State};
-use paddock_types::{DriveId, Epoch, SlotId, Time};
+use paddock_types::{DriveId, Epoch, NodeId, SlotId, Time};
 
 const ROUND_TRIPS_PER_GAP: u32 = 2;
 /// The longest ordinary gap before moves and rebuilds.
@@ -36,10 +36,11 @@ pub(crate) struct EpochGaps {
     stalls: OnceCell<Stalls>,
 }
 
-/// The slots that are stalled, and the drives that are unverified in any of them.
+/// The slots that are stalled, the drives that are unverified in any of them, and the nodes that any of them lacks.
 struct Stalls {
     slots: BTreeSet<SlotId>,
     unverified: BTreeSet<DriveId>,
+    absent: BTreeSet<NodeId>,
 }
 
 impl EpochGaps {
@@ -73,6 +74,12 @@ impl EpochGaps {
         let has_stalled =
             |moves: &[(SlotId, Epoch)]| moves.iter().any(|(slot, _)| stalls().slots.contains(slot));
         match event {
+            // Only of a process that was cut off. Those that start together do better in few, large epochs.
+            Event::Arrive(arrival) => {
+                let node = NodeId::of(&arrival.name);
+                state.member(node).is_some_and(|it| it.session == arrival.session)
+                    && stalls().absent.contains(&node)
+            }
             Event::Verified { drive, .. } => stalls().unverified.contains(drive),
             Event::MovesResynced { moves, .. } => !stalls().slots.is_empty() && has_stalled(moves),
             Event::HandOver => {
@@ -130,8 +137,16 @@ impl Stalls {
     fn of(state: &State) -> Self {
         let slots = BTreeSet::from_iter(state.slots_missing_a_drive().filter(|&slot| state.is_stalled(slot)));
         let seats = slots.iter().filter_map(|&slot| state.slot(slot)).flat_map(|slot| slot.seats);
-        let unverified = seats.filter(|it| it.is_at_home() && it.standing == Standing::Unverified);
-        Self { unverified: unverified.map(|seat| seat.drive).collect(), slots }
+        let (mut unverified, mut absent) = (BTreeSet::new(), BTreeSet::new());
+        for seat in seats.filter(|it| it.is_at_home()) {
+            if seat.standing == Standing::Unverified {
+                unverified.insert(seat.drive);
+            }
+            if !state.is_present(seat.drive) {
+                absent.insert(seat.drive.host());
+            }
+        }
+        Self { slots, unverified, absent }
     }
 }
 
