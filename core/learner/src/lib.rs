@@ -56,7 +56,8 @@ pub use drives::{Condition, Diagnosis, DriveStatus, RejoinRequest};
 pub use gateway::GatewayControl;
 pub use learner::Learner;
 pub use liveness::{
-    ControlUpdate, HeardNote, HeartbeatNote, Liveness, LivenessMessage, LivenessOutput, LivenessUpdate,
+    ControlUpdate, HeardNote, HeartbeatNote, LinkOrder, Liveness, LivenessMessage, LivenessOutput,
+    LivenessUpdate,
 };
 pub use message::Message;
 pub use output::{Exit, Outbox, Output};

@@ -117,7 +117,7 @@ impl Router {
                     }
                 }
                 LinkEvent::Lost { .. } => {}
-                LinkEvent::Request { .. } | LinkEvent::Reply { .. } => {
+                LinkEvent::Request { .. } | LinkEvent::Reply { .. } | LinkEvent::Reached(_) => {
                     unreachable!("these threads have links only to drives")
                 }
             }

@@ -27,6 +27,11 @@ const MAX_SUBMITTED: usize = 4096;
 pub(crate) enum ControlInput<M> {
     Link(Box<Accepted>),
     Task(ToControl),
+    /// See [`LinkOrder::Redial`](paddock_learner::LinkOrder::Redial).
+    Redial {
+        nodes: Vec<NodeId>,
+        drops_open_links: bool,
+    },
     Submit {
         id: ProposalId,
         event: Event,
@@ -99,6 +104,9 @@ impl<M: ControlMachine> ControlThread<M> {
         match input {
             ControlInput::Link(accepted) => self.links.add_accepted(*accepted),
             ControlInput::Task(input) => self.handle(now, input),
+            ControlInput::Redial { nodes, drops_open_links } => {
+                nodes.into_iter().for_each(|node| self.links.redial(node, drops_open_links));
+            }
             ControlInput::Submit { .. } if self.submitted.len() >= MAX_SUBMITTED => {}
             ControlInput::Submit { id, event, answer } => {
                 if !self.submitted.contains_key(&id) {
@@ -128,7 +136,7 @@ impl<M: ControlMachine> ControlThread<M> {
             LinkEvent::Request { link, from, serial, frame } => (from, serial, frame, Some(link)),
             LinkEvent::Reply { from, serial, frame } => (Peer::Node(from), serial, frame, None),
             LinkEvent::Lost { peer, .. } => return self.handle(now, ToControl::Disconnected(peer)),
-            LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
+            LinkEvent::DriveReply { .. } | LinkEvent::Down(_) | LinkEvent::Reached(_) => return,
         };
         match Message::decode(&frame) {
             Ok(message) if matches!(from, Peer::Node(_)) && message.claimed_serial() > serial.0 => {

@@ -8,12 +8,14 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use paddock_event_loop::EventLoop;
-use paddock_learner::LivenessMessage;
+use paddock_learner::{LinkOrder, LivenessMessage};
 use paddock_net::{Accepted, Lane, LinkEvent, Links, Loss};
 use paddock_process::{ControlMachine, LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 use paddock_types::{Peer, Time};
+use tracing::debug;
 
 use crate::ControlPlane;
+use crate::control::ControlInput;
 
 /// A voter with up to this many peers answers each heartbeat at once. See [`LivenessThread::batching_delay`].
 const UNBATCHED_PEERS: u32 = 50;
@@ -100,6 +102,7 @@ impl<M: ControlMachine> LivenessThread<M> {
                 };
                 return self.task.handle(now, ToLiveness::LinkLost(peer, loss));
             }
+            LinkEvent::Reached(node) => return self.task.handle(now, ToLiveness::Reached(node)),
             LinkEvent::DriveReply { .. } | LinkEvent::Down(_) => return,
         };
         match LivenessMessage::decode(&frame) {
@@ -115,6 +118,17 @@ impl<M: ControlMachine> LivenessThread<M> {
 
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         self.task.machine().address_of(peer)?.parse().ok()
+    }
+
+    fn obey(&mut self, order: LinkOrder) {
+        match order {
+            LinkOrder::Knock(node) => self.links.knock(node, self.address_of(Peer::Node(node))),
+            LinkOrder::Redial { nodes, drops_open_links } => {
+                debug!("reaches the grantors again");
+                nodes.iter().for_each(|&node| self.links.redial(node, false));
+                self.plane.control.mailbox.post(ControlInput::Redial { nodes, drops_open_links });
+            }
+        }
     }
 
     fn carry_out_effects(&mut self, now: Time) {
@@ -137,6 +151,7 @@ impl<M: ControlMachine> LivenessThread<M> {
                     });
                 }
                 LivenessEffect::Probe(node) => self.links.probe(node, self.address_of(Peer::Node(node))),
+                LivenessEffect::Links(order) => self.obey(order),
                 LivenessEffect::Lease(until) => {
                     if let Some(node) = &self.plane.node {
                         node.set_lease(until);

@@ -123,6 +123,10 @@ impl Network {
         }
     }
 
+    pub(crate) fn blocks(&self, from: HostId, to: HostId, lane: Lane) -> bool {
+        self.link_faults.iter().any(|it| it.delay.is_none() && it.affects(from, to, lane))
+    }
+
     /// Limits the rate of a gateway's requests and their replies, or of the replies to a node's resyncs.
     pub(crate) fn limit(&mut self, host: HostId, lane: Lane, bytes_per_second: u64) {
         let bottleneck = Bottleneck::new(bytes_per_second);

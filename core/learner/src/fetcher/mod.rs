@@ -88,6 +88,12 @@ impl Fetcher {
         self.subscription.renew(now);
     }
 
+    /// The requests so far may all be lost, so none is waited for.
+    pub(crate) fn reconnected(&mut self, now: Time) {
+        self.backlog = BacklogPull::default();
+        self.subscription.start_over(now);
+    }
+
     /// Some process has `wanted`, and I/O may be waiting for it.
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.urgent.as_ref().is_some_and(|urgent| urgent.covers(now, wanted)) {

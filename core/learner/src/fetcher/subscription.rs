@@ -63,6 +63,12 @@ impl Subscription {
         }
     }
 
+    pub(super) fn start_over(&mut self, now: Time) {
+        if self.source.is_some() {
+            (self.due, self.misses) = (now, 0);
+        }
+    }
+
     pub(super) fn disconnected(&mut self, now: Time, node: NodeId) {
         if self.source == Some(node) {
             self.answered = false;

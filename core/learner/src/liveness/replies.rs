@@ -32,6 +32,7 @@ impl Liveness {
         self.echoes.note_reply(now, voter, reply.replied, state);
         self.suspicions.reply_received(voter, reply.sent);
         self.hastening.answered_by(voter, reply.sent);
+        self.reach.answered(voter, reply.sent);
         let heard = self.answers.add(voter, reply.sent, state);
         if let Some(sent) = heard {
             self.trail.drop_answered(sent);
@@ -67,6 +68,7 @@ impl Liveness {
             && self.counts(now, grantor, reply.stamp, state)
             && !self.checks.is_forgotten(reply.stamp.sent)
         {
+            self.reach.answered(grantor, reply.stamp.sent);
             let checked = self.checks.add(grantor, reply.stamp.sent, state);
             self.tell_drives(now, None, checked);
         }
@@ -109,6 +111,7 @@ impl Liveness {
     fn tell_drives(&mut self, now: Time, heartbeat: Option<Time>, check: Option<Time>) {
         if let Some(sent) = check {
             self.hastening.answered_by_majority(now, sent);
+            self.reach.answered_by_majority(sent);
         }
         let before = self.answered;
         self.answered.heartbeat = heartbeat.unwrap_or(before.heartbeat);

@@ -91,6 +91,7 @@ impl Liveness {
             return;
         }
         let check = Check { session: self.session, sent, installed: self.installed };
+        self.await_answers(now, grantors);
         for &grantor in grantors {
             self.send(now, Peer::Node(grantor), Body::Check(check));
         }
@@ -162,6 +163,7 @@ impl Liveness {
             echo: None,
             installed: Some(self.installed),
         };
+        self.await_answers(now, voters);
         for &voter in voters {
             let echo = self.echoes.for_voter(now, voter, now - self.reported_at);
             let heartbeat = Box::new(Heartbeat { echo, ..heartbeat.clone() });

@@ -30,6 +30,23 @@ pub enum LivenessOutput {
     Answered(Answered),
     /// Pass the update to the control machine's `liveness_update`.
     Control(LivenessUpdate),
+    /// Only a node is told.
+    Links(LinkOrder),
+}
+
+/// What the driver is to do about the links to listeners that do not answer. Only speed depends on any of it.
+#[derive(Clone, Debug)]
+pub enum LinkOrder {
+    /// Ask the node's host for a connection, and close that. Call [`Liveness::reached`](super::Liveness::reached) if the
+    /// host accepts or refuses.
+    Knock(NodeId),
+    /// These hosts can be reached again. On both lanes, give up the dials that they have not answered, so that the next
+    /// message makes a new one. The control lane must have done so before the next update reaches its machine.
+    Redial {
+        nodes: Vec<NodeId>,
+        /// The control lane closes its open links to them too, on which TCP may not try again for seconds.
+        drops_open_links: bool,
+    },
 }
 
 /// From the control machine to the [`Liveness`] of the same process.
@@ -69,6 +86,8 @@ pub enum LivenessUpdate {
     Attendance(Attendance),
     /// Only on the leader: the entry after this one may begin an epoch.
     Pledged(Position),
+    /// Messages to the listeners were lost, and would now arrive.
+    Reconnected,
     /// An epoch waits until this node has installed the log up to here.
     Awaited(Position),
     /// The process was reverted together with its host's memory, and must exit.

@@ -179,7 +179,7 @@ impl DriveThread {
                 Err(error) => self.links.disconnect(Peer::Node(from.host()), &error),
             },
             LinkEvent::Down(drive) => self.inputs.push(ToReplica::Disconnected(drive)),
-            LinkEvent::Reply { .. } | LinkEvent::Lost { .. } => {}
+            LinkEvent::Reply { .. } | LinkEvent::Lost { .. } | LinkEvent::Reached(_) => {}
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use paddock_types::{DriveId, NodeId, Peer};
 use tracing::{debug, warn};
 
-use super::{IDLE_CHECK_INTERVAL, LinkId, Links, Phase, Side, Urgency};
+use super::{IDLE_CHECK_INTERVAL, LinkEvent, LinkId, Links, Phase, Side, Urgency};
 use crate::frames::Inbox;
 use crate::link::Link;
 use crate::session::Session;
@@ -39,12 +39,14 @@ pub(super) enum Target {
     Drive(DriveId),
     /// Any node of the cluster will do.
     AnyNodeAt(SocketAddr),
+    /// For a knock, which ends before any handshake.
+    HostOf(NodeId),
 }
 
 impl Target {
     pub(super) fn node(self) -> Option<NodeId> {
         match self {
-            Self::Node(node) => Some(node),
+            Self::Node(node) | Self::HostOf(node) => Some(node),
             Self::Drive(drive) => Some(drive.host()),
             Self::AnyNodeAt(_) => None,
         }
@@ -77,6 +79,37 @@ impl Links {
         }) {
             self.link_to(Target::Node(node), address, Urgency::Now);
         }
+    }
+
+    /// Finds out whether packets get to the node's host and back, at next to no cost to the node. The answer is
+    /// [`LinkEvent::Reached`], or none. An earlier knock at that host is given up.
+    pub fn knock(&mut self, node: NodeId, address: Option<SocketAddr>) {
+        if let Some(id) = self.dialed(Target::HostOf(node)) {
+            self.close(id);
+        }
+        self.link_to(Target::HostOf(node), address, Urgency::Now);
+    }
+
+    pub(super) fn end_knock(&mut self, node: NodeId, is_answered: bool) {
+        self.routes.remove(&Target::HostOf(node));
+        self.events.extend(is_answered.then_some(LinkEvent::Reached(node)));
+    }
+
+    /// Gives up a dial that the node's host has not answered, with its frames, so that the next frame waits for no timeout.
+    /// A handshake that is under way always goes on. No event reports any of this.
+    pub fn redial(&mut self, node: NodeId, drops_open_links: bool) {
+        let heard_on = self.last_heard_on.get(&Peer::Node(node)).copied();
+        for id in heard_on.into_iter().chain(self.dialed(Target::Node(node))) {
+            match self.entries.get(&id).map(|entry| &entry.phase) {
+                Some(Phase::Waiting | Phase::Connecting(_)) => self.close(id),
+                Some(Phase::Open { .. }) if drops_open_links => self.close(id),
+                _ => {}
+            }
+        }
+    }
+
+    fn dialed(&self, target: Target) -> Option<LinkId> {
+        self.routes.get(&target)?.link
     }
 
     /// Closes a link that was dialed to the node at another address.
@@ -114,8 +147,8 @@ impl Links {
         let socket = socket::dial(self.endpoint.source(), address, self.lane)?;
         self.register(id, &socket)?;
         let failures = self.routes[&self.target(id)].last_failure.map_or(0, |failure| failure.in_a_row);
-        let timeout =
-            if failures % DIALS_PER_SLOW_DIAL == 1 { SLOW_CONNECT_TIMEOUT } else { CONNECT_TIMEOUT };
+        let is_slow = failures % DIALS_PER_SLOW_DIAL == 1 || matches!(self.target(id), Target::HostOf(_));
+        let timeout = if is_slow { SLOW_CONNECT_TIMEOUT } else { CONNECT_TIMEOUT };
         self.enter_phase(id, Phase::Connecting(socket), timeout);
         Ok(())
     }
@@ -124,6 +157,11 @@ impl Links {
         let Phase::Connecting(socket) = self.take_phase(id) else { unreachable!("the link is connecting") };
         if let Some(error) = socket.take_error()? {
             return Err(error.into());
+        }
+        if let Target::HostOf(node) = self.target(id) {
+            self.remove(id);
+            self.end_knock(node, true);
+            return Ok(());
         }
         self.turns.connected(Instant::now(), id);
         let drive = if let Target::Drive(drive) = self.target(id) { Some(drive.number()) } else { None };
@@ -176,7 +214,7 @@ impl Links {
 
     fn address_of(&self, target: Target) -> Option<SocketAddr> {
         match target {
-            Target::Node(node) => {
+            Target::Node(node) | Target::HostOf(node) => {
                 self.routes[&target].address.or_else(|| self.endpoint.directory().address(node))
             }
             Target::Drive(drive) => self.endpoint.directory().address(drive.host()),

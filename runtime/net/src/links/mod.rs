@@ -88,6 +88,8 @@ pub enum LinkEvent {
     /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed. This is
     /// input for the failure detector.
     Lost { peer: Peer, loss: Loss },
+    /// The node's host has accepted or refused [a knock](Links::knock).
+    Reached(NodeId),
 }
 
 impl Links {
@@ -422,6 +424,9 @@ impl Links {
 
     fn fail(&mut self, id: LinkId, error: &LinkError) {
         let Some(mut entry) = self.remove(id) else { return };
+        if let Side::Dialed(Target::HostOf(node)) = entry.side {
+            return self.end_knock(node, error.loss() == Loss::Refused);
+        }
         if let Phase::Handshaking(link) = &mut entry.phase {
             // Try to send the TLS alert that says why. The link is closed whether or not the alert gets through.
             let _ = link.write_unsent();

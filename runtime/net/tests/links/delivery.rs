@@ -203,3 +203,36 @@ fn time_two_dials() -> Duration {
     }
     began.elapsed()
 }
+
+#[test]
+fn a_knock_is_answered_by_the_host_whether_or_not_its_node_runs_and_makes_no_link() {
+    let cluster = Cluster::new();
+    let (node, mut other) = (cluster.node("n1"), cluster.gateway("g1"));
+    let (id, seen) = (node.id, node.seen.clone());
+    let mut knock = || {
+        other.links.knock(id, None);
+        let mut events = Vec::new();
+        wait_until("the host has answered", || {
+            events = other.turn();
+            !events.is_empty()
+        });
+        assert_eq!(events, [LinkEvent::Reached(id)]);
+    };
+
+    knock();
+    drop(node);
+    knock();
+    assert_eq!(seen.links.load(Ordering::SeqCst), 0);
+}
+
+#[test]
+fn a_redial_replaces_an_open_link_only_if_it_is_told_to() {
+    let cluster = Cluster::new();
+    let (node, mut other) = (cluster.node("n1"), cluster.gateway("g1"));
+    for (drops_open_links, links) in [(true, 1), (false, 1), (true, 2)] {
+        other.links.redial(node.id, drops_open_links);
+        other.links.send_to_peer(Peer::Node(node.id), None, |_| Bytes::from("hello"));
+        assert_eq!(other.replies(1).unwrap(), ["hello"]);
+        assert_eq!(node.seen.links.load(Ordering::SeqCst), links);
+    }
+}

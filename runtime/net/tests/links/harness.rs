@@ -148,7 +148,7 @@ impl Client {
                         replies.push(frame)
                     }
                     LinkEvent::Down(_) => down = true,
-                    LinkEvent::Lost { .. } | LinkEvent::Request { .. } => {}
+                    LinkEvent::Lost { .. } | LinkEvent::Request { .. } | LinkEvent::Reached(_) => {}
                 }
             }
             down || replies.len() >= count

@@ -123,6 +123,7 @@ pub(crate) enum Effect {
     Heard(paddock_consensus::HeardNote),
     /// Dials the node, only to learn whether its host refuses.
     Probe(NodeId),
+    Links(paddock_consensus::LinkOrder),
     Install(Arc<View>),
     QuorumStatus(Arc<QuorumStatus>),
     Opened(ClientId, Result<Export, OpenError>),

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use paddock_consensus::LinkOrder;
 use paddock_process::LinkLoss;
 use paddock_replica::Caller;
 use paddock_types::{DriveId, Peer};
@@ -181,6 +182,23 @@ impl World {
     pub(super) fn dial(&mut self, from: HostId, to: HostId) {
         if self.host(to).powered && !self.host(to).is_running() {
             self.transmit(to, from, Packet::Closed(Lane::Liveness));
+        }
+    }
+
+    pub(super) fn obey(&mut self, host: HostId, order: LinkOrder) {
+        match order {
+            LinkOrder::Knock(node) => {
+                let other = self.host_of(node);
+                let is_cut = [(host, other), (other, host)].into_iter().any(|(from, to)| {
+                    self.network.blocks(from, to, Lane::Liveness)
+                        || self.interceptors.values().any(|it| it.holds_heartbeats(from, to))
+                });
+                if self.host(other).powered && !is_cut {
+                    self.enqueue(host, Input::Liveness(ToLiveness::Reached(node)));
+                }
+            }
+            // A simulated message waits for no dial.
+            LinkOrder::Redial { .. } => {}
         }
     }
 

@@ -72,6 +72,7 @@ impl Process {
                 LivenessEffect::Heard(note) => Effect::Heard(note),
                 LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Liveness(message)),
                 LivenessEffect::Probe(node) => Effect::Probe(node),
+                LivenessEffect::Links(order) => Effect::Links(order),
                 LivenessEffect::Lease(until) => {
                     self.record_lease(until);
                     self.tell_drives(&ToData::Lease(until), out);
