@@ -106,6 +106,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [A gateway's sockets outlive its process](gateway-succession.md) | How do a gateway's connections outlive its process? |
 | [Grantors](grantors.md) | How do guests outlast the voters? |
 | [Pledges](pledges.md) | What ends the leases of an old epoch when most grantors are cut off, and what does that cost? |
+| [False alarms](false-alarms.md) | What do guests wait for when nodes of several zones are cut off from the grantors? |
 | [Heartbeats on demand](heartbeats-on-demand.md) | How is a guest's first request kept from waiting for a heartbeat? |
 | [A shorter path for the usual request](short-path.md) | What did each attempt at a cheaper request gain? |
 | [Stand-ins for every absence](unplanned-stand-ins.md) | When does silence bring stand-ins? |
