@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use paddock_sim::story::{Block, Cluster, Guest, HostId, Sim, Traffic};
+use paddock_membership::Event;
+use paddock_sim::story::{Block, Cluster, Guest, HostId, Interception, Sim, Traffic};
 
 const CUTS: [Duration; 2] = [Duration::from_secs(9), Duration::from_secs(60)];
 
 /// Four nodes that neither vote nor grant, and a guest whose block is on two of them or three, and says "monday".
-fn monday_on_plain_nodes(paced_as: u16) -> (Cluster, Guest, Block, Vec<HostId>) {
-    let sim = Sim::new().nodes(14).paced_as(paced_as);
+fn monday_on_plain_nodes(sim: Sim) -> (Cluster, Guest, Block, Vec<HostId>) {
+    let sim = sim.nodes(14);
     let mut cluster = sim.tune(|it| (it.consensus.most_voters, it.consensus.most_grantors) = (4, 6)).start();
     cluster.wait_until(|cluster| cluster.grantors().len() == 6);
     let mut plain = cluster.nodes_but(&[cluster.voters(), cluster.grantors()].concat());
@@ -28,13 +29,17 @@ fn monday_on_plain_nodes(paced_as: u16) -> (Cluster, Guest, Block, Vec<HostId>) 
     (cluster, guest, block, plain)
 }
 
+/// Nothing passes between the two sides, by any route.
+fn isolate(cluster: &mut Cluster, one: &[HostId], other: &[HostId]) -> [Interception; 2] {
+    [(one, other), (other, one)].map(|(from, to)| cluster.intercept(Traffic::Everything, from, to))
+}
+
 #[test]
 fn a_guest_goes_on_as_soon_as_a_cut_from_all_other_nodes_has_healed() {
     for (paced_as, span) in [0, 1000].into_iter().flat_map(|paced_as| CUTS.map(|span| (paced_as, span))) {
-        let (mut cluster, guest, block, victims) = monday_on_plain_nodes(paced_as);
+        let (mut cluster, guest, block, victims) = monday_on_plain_nodes(Sim::new().paced_as(paced_as));
         let others = cluster.nodes_but(&victims);
-        let cut = [(&victims, &others), (&others, &victims)]
-            .map(|(from, to)| cluster.intercept(Traffic::Everything, from, to));
+        let cut = isolate(&mut cluster, &victims, &others);
         cluster.run_for(cluster.lease());
         let read = cluster.begin_read(guest, block);
         cluster.run_for(span - cluster.lease());
@@ -47,4 +52,28 @@ fn a_guest_goes_on_as_soon_as_a_cut_from_all_other_nodes_has_healed() {
         let waited = cluster.age() - healed;
         assert!(waited < Duration::from_millis(200), "{waited:?} after {span:?}, paced as {paced_as}");
     }
+}
+
+#[test]
+fn a_stalled_slot_s_replicas_join_the_epoch_that_was_announced_for_an_earlier_arrival() {
+    let sim = Sim::new().tune(|it| it.consensus.many_moves = 1);
+    let (mut cluster, _, block, victims) = monday_on_plain_nodes(sim);
+    let (others, leader) = (cluster.nodes_but(&victims), cluster.leader().unwrap());
+    let [late, early] = [&victims[..2], &victims[2..]].map(|it| isolate(&mut cluster, it, &others));
+    cluster.run_for(CUTS[0]);
+    assert!(cluster.state().is_stalled(cluster.slot_id(block)));
+
+    let (before, epoch) = (cluster.state().position(), cluster.state().epoch());
+    let confirmations = cluster.intercept(Traffic::Heartbeats, &others, &[leader]);
+    early.into_iter().for_each(|it| cluster.lose(it));
+    cluster.wait_until(|cluster| {
+        let entries = cluster.control(leader).unwrap().view().unwrap().entries_after(before);
+        entries.iter().flat_map(|it| &it.proposals).any(|it| matches!(it.event, Event::Rehearsal(_)))
+    });
+    late.into_iter().for_each(|it| cluster.lose(it));
+    cluster.run_for(Duration::from_millis(60));
+    cluster.release_in_order(confirmations);
+
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    assert!(victims[..2].iter().all(|&it| cluster.member(it).state.is_present()));
 }
