@@ -10,6 +10,7 @@
 //! which engine is behind the [`BlockStore`](paddock_store_api::BlockStore) trait.
 
 mod aliases;
+mod background_window;
 mod context;
 mod counters;
 mod damage;

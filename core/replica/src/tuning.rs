@@ -28,20 +28,21 @@ pub struct Tuning {
     pub page_blocks: u16,
     /// How many resync tasks of each priority run at once.
     pub max_tasks: usize,
-    /// How many steps of one task are under way at once.
+    /// How many steps of one task are under way at once, and how many pages' worth of blocks they may have between them.
     pub max_steps_per_task: usize,
+    pub max_pages_per_task: usize,
     /// A source that has unanswered queries and has been silent this long is late, and another is tried.
     pub late_after: Duration,
     /// How long a source is avoided after it has failed.
     pub retry_delay: Duration,
     /// When an unanswered query is overdue, and a report that has had no effect is sent again.
     pub resend_interval: Duration,
-    /// The slack of the [windows](paddock_types::AdaptiveWindow) of requests that give way in the store, of a resync
-    /// beside guests, and of one on a drive without any.
+    /// How long a queue the windows tolerate: those of requests that give way in the store, of a resync beside guests, and
+    /// of one that is below its minimum rate or on a drive without guests.
     pub store_slack: Duration,
     pub resync_slack: Duration,
     pub idle_resync_slack: Duration,
-    /// A resync rests whenever an answer takes this much longer than the source's fastest.
+    /// A resync rests whenever an answer's way takes this much longer than the fastest from its source.
     pub slow_answer: Duration,
     /// The rate below which moves do not slow down. That of a slot which lacks a copy is twice this.
     pub min_bytes_per_second: u64,
@@ -61,6 +62,12 @@ pub struct Tuning {
     pub merge_gap: Duration,
 }
 
+impl Tuning {
+    pub(crate) fn max_blocks_per_task(&self) -> usize {
+        self.max_pages_per_task.min(self.max_steps_per_task) * usize::from(self.page_blocks)
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -74,7 +81,8 @@ impl Default for Tuning {
             summary_parts: 48,
             page_blocks: 32,
             max_tasks: 8,
-            max_steps_per_task: 8,
+            max_steps_per_task: 64,
+            max_pages_per_task: 8,
             late_after: Duration::from_millis(50),
             retry_delay: Duration::from_millis(100),
             resend_interval: Duration::from_secs(2),

@@ -22,6 +22,9 @@ pub struct MemoryDevice {
     random: Rng,
     fixed_bytes: Option<u64>,
     max_delay: Duration,
+    /// The least time between the starts of two operations, and when the next may start.
+    gap: Duration,
+    free_at: Time,
     fail_next_sync: bool,
     fails_reads: bool,
     spoils_writes: bool,
@@ -76,6 +79,8 @@ impl MemoryDevice {
             random: Rng::with_seed(seed),
             fixed_bytes: None,
             max_delay: Duration::ZERO,
+            gap: Duration::ZERO,
+            free_at: Time::ZERO,
             fail_next_sync: false,
             fails_reads: false,
             spoils_writes: false,
@@ -110,6 +115,11 @@ impl MemoryDevice {
     /// From now on, each operation given to [`Self::run`] takes a random time up to this.
     pub fn set_delay(&mut self, max: Duration) {
         self.max_delay = max;
+    }
+
+    /// From now on, operations start in order and at least this far apart, so that too many of them build a queue.
+    pub fn set_gap(&mut self, gap: Duration) {
+        (self.gap, self.free_at) = (gap, Time::ZERO);
     }
 
     /// Another program takes all of the file system but this much. The store hears of it within the period.
@@ -151,7 +161,9 @@ impl MemoryDevice {
 
     /// Takes one operation, for a caller that is not a whole store.
     pub fn start(&mut self, now: Time, io: Io) {
-        let due = now + self.max_delay.mul_f64(self.random.f64());
+        let start = if self.gap.is_zero() { now } else { now.max(self.free_at) };
+        self.free_at = start + self.gap;
+        let due = start + self.max_delay.mul_f64(self.random.f64());
         self.in_flight.push(InFlight { io, due, covers: self.covered() });
     }
 

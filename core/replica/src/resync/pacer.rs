@@ -1,26 +1,33 @@
 //! Gives resyncs what the guests leave of a drive, its sources and the links between them.
 //!
-//! Each source's queue puts the queries behind that drive's guests. Here an [`AdaptiveWindow`] limits the pages that are under
-//! way, from their query until they are stored, so that they queue neither in the links nor in this drive's store.
-//! There is no highest rate but the operator's.
+//! Each queue is bounded by whoever can measure it. A source puts the queries behind its own guests, and says how long it has
+//! had each. The rest of the round trip is the *way*. Here two windows limit the blocks that are under way, from their query
+//! until they are stored: one keeps the way short, and the other the queue in this drive's store. There is no highest rate but
+//! the operator's.
 //!
-//! Even one page at a time is too much for a host whose cores are saturated. So slow answers also put *rests* between
-//! the queries, and prompt ones shorten those towards nothing. The longest rest keeps a minimum rate.
+//! Even the narrowest window is too much for a host whose cores are saturated. So slow ways also put *rests* between the
+//! queries, and prompt ones shorten those towards nothing. Below a minimum rate there are no rests, and the way may be longer.
 //!
-//! All priorities share both, and the scheduler offers them to the highest first.
+//! All priorities share the pacer, and the scheduler offers it to the highest first.
 
 use std::time::Duration;
 
 use paddock_store_api::BlockStore;
 use paddock_types::{AdaptiveWindow, BLOCK_BYTES, DriveId, Sample, Time};
-use paddock_wire::Query;
+use paddock_wire::{Query, Reply};
 
 use super::goal::Priority;
+use super::sources::SentQuery;
 use crate::Tuning;
+use crate::background_window::BackgroundWindow;
 use crate::context::Context;
 
 /// Timers are no finer than this, so queries may be sent in bursts that are worth this much time.
 const BURST: Duration = Duration::from_millis(2);
+/// The minimum rate holds over about this long.
+const MINIMUM_SPAN: Duration = Duration::from_millis(100);
+/// The store's window is never narrower. So many blocks share a commit, whether they are one page or lie far apart.
+const NARROWEST_BLOCKS: u64 = 32;
 /// The [ease](Pacer::ease) at which there are no rests.
 const FULL_EASE: u64 = 1 << 20;
 /// A slow answer adds one part in this many of the longest rest, and a prompt one takes the other part off the present
@@ -30,60 +37,85 @@ const PROMPT_PARTS: u64 = 64;
 /// A drive without guests has this many times the minimum rate. It may share its cores with drives that have some.
 const IDLE_FACTOR: u64 = 16;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Pacer {
-    /// In pages. The kinds are each source and the local store, with each power of two of sizes.
-    window: AdaptiveWindow<(DriveId, u32)>,
-    /// How many pages were under way once the latest had been asked for.
-    pages: u64,
+    /// The kinds are each source, with each power of two of an answer's size.
+    way: AdaptiveWindow<(DriveId, u32)>,
+    store: BackgroundWindow,
+    /// How many blocks were under way once the latest had been asked for.
+    under_way: u64,
     /// How much of the longest rest is spared. It begins at nothing.
     ease: u64,
     rested_at: Time,
+    /// From then on, the resyncs are below their minimum rate.
+    lags_from: Time,
     /// The operator's cap when a move was last charged, and when it allows the next query. A query is charged in advance,
     /// which under a mistyped cap can block moves for hours. So the charge ends with its cap.
     capped: Option<(u64, Time)>,
 }
 
+impl Default for Pacer {
+    fn default() -> Self {
+        Self {
+            way: AdaptiveWindow::default(),
+            store: BackgroundWindow::new(NARROWEST_BLOCKS),
+            under_way: 0,
+            ease: 0,
+            rested_at: Time::ZERO,
+            lags_from: Time::ZERO,
+            capped: None,
+        }
+    }
+}
+
 impl Pacer {
-    /// When the query may be sent, while so many pages are under way.
+    /// When the query may be sent, while so many [`blocks`] are under way.
     pub(super) fn ready_at(
         &self,
         cx: &Context<impl BlockStore>,
         priority: Priority,
         query: &Query,
-        under_way: usize,
+        under_way: u64,
     ) -> Time {
         if !priority.is_paced() {
             return Time::ZERO;
         }
-        let is_shut = takes_a_page(query) && !self.window.has_room(under_way as u64);
-        if is_shut || (priority.obeys_operator() && cx.view.settings().recovery.paused) {
+        let has_room = self.way.has_room(under_way) && self.store.has_room(under_way);
+        if (!has_room && blocks(query) > 0)
+            || (priority.obeys_operator() && cx.view.settings().recovery.paused)
+        {
             return Time::NEVER;
         }
-        self.rested_at.max(self.cap(cx, priority).map_or(Time::ZERO, |(_, free_at)| free_at))
+        let rested_at = self.rested_at.min(self.lags_from);
+        rested_at.max(self.cap(cx, priority).map_or(Time::ZERO, |(_, free_at)| free_at))
     }
 
-    /// Notes a query that is being sent, with which so many pages are under way.
+    /// Notes a query that is being sent, with which so many blocks are under way.
     pub(super) fn charge(
         &mut self,
         cx: &Context<impl BlockStore>,
         priority: Priority,
         query: &Query,
-        under_way: usize,
+        under_way: u64,
     ) {
         if !priority.is_paced() {
             return;
         }
-        self.pages = under_way as u64;
-        let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
+        self.under_way = under_way;
+        let ago = |span: Duration| Time::ZERO + (cx.now - (Time::ZERO + span));
         let micros_at = |bytes_per_second: u64| cost(query) as u64 * 1_000_000 / bytes_per_second;
         let urgency = if priority == Priority::Move { 1 } else { 2 };
         let minimum =
             cx.tuning.min_bytes_per_second * urgency * if cx.has_guests() { 1 } else { IDLE_FACTOR };
         let rest = Duration::from_micros(micros_at(minimum) * (FULL_EASE - self.ease) / FULL_EASE);
-        self.rested_at = self.rested_at.max(earliest) + rest;
+        self.rested_at = self.rested_at.clamp(ago(BURST), cx.now) + rest;
+        // The minimum is one of data, however many comparisons it takes to find that.
+        if !compares_an_object(query) {
+            self.lags_from = self.lags_from.clamp(ago(MINIMUM_SPAN), cx.now + MINIMUM_SPAN)
+                + Duration::from_micros(micros_at(minimum));
+        }
         if let Some((cap, free_at)) = self.cap(cx, priority) {
-            self.capped = Some((cap, free_at.max(earliest) + Duration::from_micros(micros_at(cap))));
+            self.capped = Some((cap, free_at.max(ago(BURST)) + Duration::from_micros(micros_at(cap))));
         }
     }
 
@@ -92,17 +124,27 @@ impl Pacer {
         Some(self.capped.filter(|&(charged_at, _)| charged_at == cap).unwrap_or((cap, Time::ZERO)))
     }
 
-    /// Takes the time for which a source or the local store has had a page of this size.
-    pub(super) fn observe(
-        &mut self,
-        tuning: &Tuning,
-        has_guests: bool,
-        (by, bytes): (DriveId, usize),
-        took: Duration,
-    ) {
-        let slack = if has_guests { tuning.resync_slack } else { tuning.idle_resync_slack };
-        let sample = Sample { kind: (by, bytes.max(1).ilog2()), work: 1, took };
-        self.ease = if self.window.observe(sample, self.pages, slack) > tuning.slow_answer {
+    pub(super) fn answered(&mut self, cx: &Context<impl BlockStore>, sent: &SentQuery, reply: &Reply) {
+        let work = blocks(&sent.query);
+        if work == 0 || reply.body.is_refusal() {
+            return;
+        }
+        let took = (cx.now - sent.at).saturating_sub(Duration::from_micros(reply.spent_micros.into()));
+        let kind = (sent.source, cost(&sent.query).max(reply.frame_bytes()).ilog2());
+        let slack = if self.lags_from <= cx.now { cx.tuning.idle_resync_slack } else { slack(cx) };
+        self.observe_way(&cx.tuning, Sample { kind, work, took }, slack);
+    }
+
+    /// Takes the time for which this drive's store has had a step of so many blocks.
+    pub(super) fn stored(&mut self, cx: &Context<impl BlockStore>, blocks: u64, took: Duration) {
+        self.store.observe(blocks, took, self.under_way, slack(cx));
+    }
+
+    fn observe_way(&mut self, tuning: &Tuning, sample: Sample<(DriveId, u32)>, slack: Duration) {
+        // A slow drive ends its work in large batches, which then take a while on the way. Its guests hardly feel that.
+        let unfelt = self.store.usual() / 2;
+        let queued = self.way.observe(sample, self.under_way, slack + unfelt);
+        self.ease = if queued > tuning.slow_answer + unfelt {
             self.ease.saturating_sub(FULL_EASE / SLOW_PARTS)
         } else {
             self.ease + (FULL_EASE - self.ease) / PROMPT_PARTS
@@ -110,13 +152,25 @@ impl Pacer {
     }
 }
 
-/// The other queries are cheap, and a walk makes few of them for each page.
-pub(super) fn takes_a_page(query: &Query) -> bool {
-    cost(query) >= BLOCK_BYTES
+fn slack(cx: &Context<impl BlockStore>) -> Duration {
+    if cx.has_guests() { cx.tuning.resync_slack } else { cx.tuning.idle_resync_slack }
+}
+
+fn compares_an_object(query: &Query) -> bool {
+    matches!(query, Query::Runs { .. } | Query::Blocks { with_data: false, .. })
+}
+
+/// What the query takes of the windows. A summary takes nothing, so that a levelling which finds no difference waits for no page.
+pub(super) fn blocks(query: &Query) -> u64 {
+    match query {
+        Query::Summary { .. } => 0,
+        _ if compares_an_object(query) => 1,
+        _ => (cost(query) / BLOCK_BYTES) as u64,
+    }
 }
 
 /// The work that a query makes for both sides, as if it were so many bytes of data.
-pub(super) fn cost(query: &Query) -> usize {
+fn cost(query: &Query) -> usize {
     match query {
         Query::Blocks { range, with_data: true, .. } | Query::Beneath { range, .. } => range.bytes(),
         Query::Offer { blocks, .. } => blocks.data.len(),
@@ -131,15 +185,14 @@ mod tests {
 
     use super::*;
 
-    const PAGE: (DriveId, usize) = (NodeId(1).drive(1), 1 << 17);
-
     #[test]
     fn rests_follow_the_share_of_slow_answers_and_a_distant_source_is_not_taken_for_a_busy_one() {
         for (one_slow_in, percent_of_longest) in [(8, 75..=100), (160, 8..=12), (u64::MAX, 0..=0)] {
             let (mut pacer, mut rests) = (Pacer::default(), 0);
             for answer in 1..=10_000 {
                 let took = Duration::from_millis(if answer % one_slow_in == 0 { 30 } else { 20 });
-                pacer.observe(&Tuning::default(), true, PAGE, took);
+                let (tuning, kind) = (Tuning::default(), (NodeId(1).drive(1), 17));
+                pacer.observe_way(&tuning, Sample { kind, work: 32, took }, tuning.resync_slack);
                 rests += FULL_EASE - pacer.ease;
             }
             let percent = rests / FULL_EASE / 100;

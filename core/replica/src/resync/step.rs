@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Digest, DriveId, Epoch, ObjectId, Version, whole_slot};
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, Digest, DriveId, Epoch, ObjectId, Version, whole_slot};
 use paddock_wire::{Group, Part, Query, RUN_BLOCKS, RUNS, ReplyBody, Summary};
 
 use super::compare::{self, Listed};
@@ -207,6 +207,15 @@ impl Step {
             | Self::Clear { object, .. }
             | Self::Read { object, .. }
             | Self::Offer { object, .. } => Some(object),
+        }
+    }
+
+    /// How many blocks the step fetches or stores, if it does either.
+    pub(super) fn blocks(&self) -> Option<usize> {
+        match self {
+            Self::Fetch { wanted, .. } => Some(wanted.range().count().into()),
+            Self::Store { blocks, .. } => Some((blocks.data.len() / BLOCK_BYTES).max(1)),
+            _ => None,
         }
     }
 

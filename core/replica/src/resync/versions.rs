@@ -134,12 +134,18 @@ impl Comparison {
             has_heard_everyone: self.has_heard_everyone,
         };
         let is_acknowledged = |it: Version| scene.cx.view.is_acknowledged(self.object.layer, it.stamp);
-        let copies = own.take(self.range.count().into()).enumerate();
-        copies
-            .map(|(nth, own)| {
+        let (mut verdicts, mut last_own) = (Vec::with_capacity(self.range.count().into()), None);
+        for (nth, own) in own.take(self.range.count().into()).enumerate() {
+            // Nearly all blocks of a thinly written object are like the one before.
+            let is_like_last = last_own.replace(own) == Some(own)
+                && self.sources.iter().all(|source| source.versions[nth] == source.versions[nth - 1]);
+            verdicts.push(if is_like_last {
+                verdicts[nth - 1]
+            } else {
                 verdict(&self.copies(scene.cx.me, scene.slot, nth, own), terms, is_acknowledged)
-            })
-            .collect()
+            });
+        }
+        verdicts
     }
 
     fn copies(&self, me: DriveId, slot: Slot, nth: usize, own: Version) -> Copies {

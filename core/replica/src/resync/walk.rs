@@ -1,4 +1,5 @@
-//! One pass of a task over its scope: runs a few [steps](super::step) at a time, depth first.
+//! One pass of a task over its scope: runs some [steps](super::step) at a time, depth first. Small steps take as long as
+//! large ones on a slow drive, so many more of them run at once.
 //!
 //! When it ends without a failure, this drive durably has everything that its sources had when it began. It does not
 //! wait for the digests to become equal, because under live writes they never would.
@@ -33,6 +34,12 @@ pub(super) struct Walk {
     pub failure: Option<Failure>,
     /// A step waits for a late source.
     pub is_late: bool,
+    /// It has had more steps to do at once than a task may have pages.
+    pub is_large: bool,
+    /// The sum of [`Self::in_store`], as of the last advance.
+    pub blocks_in_store: u64,
+    /// How many blocks the latest comparison of versions has found to copy. `None` before the first.
+    last_found: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -44,8 +51,8 @@ struct Todo {
 #[derive(Debug)]
 enum Stage {
     Asking(Hearing),
-    /// The sources have answered, and the store is reading this drive's versions.
-    Reading(Hearing),
+    /// The sources have answered, and the store has been reading this drive's versions since then.
+    Reading(Hearing, Time),
     /// The store has been working on the step since then.
     Submitted(Time),
 }
@@ -59,6 +66,14 @@ struct OpenObject {
 
 fn revision(scene: &Scene<impl BlockStore>, whole: WholeObject) -> Option<Position> {
     scene.cx.view.disk_of(whole.lineage).map(|disk| disk.history.revision)
+}
+
+fn in_store((todo, stage): &(Todo, Stage)) -> Option<(u64, Time)> {
+    match *stage {
+        Stage::Asking(_) => None,
+        Stage::Reading(_, since) => Some((1, since)),
+        Stage::Submitted(since) => Some((todo.step.blocks()? as u64, since)),
+    }
 }
 
 impl Walk {
@@ -101,7 +116,9 @@ impl Walk {
                 stage => _ = self.active.insert(id, (todo, stage)),
             }
         }
+        let mut weight: usize = self.active.values().map(|(todo, _)| self.weight(scene, &todo.step)).sum();
         while self.active.len() < scene.cx.tuning.max_steps_per_task
+            && weight < scene.cx.tuning.max_blocks_per_task()
             && !self.is_over()
             && let Some(todo) = self.todo.pop()
         {
@@ -109,7 +126,7 @@ impl Walk {
                 self.follow(scene, todo.whole, Next::default());
                 continue;
             }
-            let id = scene.cx.new_step_id();
+            let (id, own_weight) = (scene.cx.new_step_id(), self.weight(scene, &todo.step));
             match todo.step.open(scene) {
                 Opening::Ask(query, audience) => {
                     self.review(scene, id, todo, Hearing::new(query, audience, scene.cx.view.epoch()))
@@ -120,26 +137,39 @@ impl Walk {
                 }
                 Opening::Instead(next) => self.follow(scene, todo.whole, next),
             }
+            if self.active.contains_key(&id) {
+                weight += own_weight;
+            }
         }
+        self.is_large |= self.active.len() + self.todo.len() > scene.cx.tuning.max_pages_per_task;
+        self.blocks_in_store = self.active.values().filter_map(in_store).map(|(blocks, _)| blocks).sum();
+    }
+
+    /// What the step takes of the task's blocks. A comparison counts for what it is likely to find, or the plans for
+    /// many full objects would pile up in memory.
+    fn weight(&self, scene: &Scene<impl BlockStore>, step: &Step) -> usize {
+        let page = scene.cx.tuning.page_blocks.into();
+        let blocks = if step.own_read().is_some() { self.last_found } else { step.blocks() };
+        blocks.map_or(page, |blocks| blocks.clamp(1, page))
     }
 
     pub(super) fn hearings(&self) -> impl Iterator<Item = (StepId, &Hearing)> {
         self.active.iter().filter_map(|(&id, (_, stage))| match stage {
             Stage::Asking(hearing) => Some((id, hearing)),
-            Stage::Reading(_) | Stage::Submitted(_) => None,
+            Stage::Reading(..) | Stage::Submitted(_) => None,
         })
     }
 
     pub(super) fn hearings_mut(&mut self) -> impl Iterator<Item = (StepId, &mut Hearing)> {
         self.active.iter_mut().filter_map(|(&id, (_, stage))| match stage {
             Stage::Asking(hearing) => Some((id, hearing)),
-            Stage::Reading(_) | Stage::Submitted(_) => None,
+            Stage::Reading(..) | Stage::Submitted(_) => None,
         })
     }
 
     /// The step's hearing, if that is not over.
     pub(super) fn hearing(&mut self, id: StepId) -> Option<&mut Hearing> {
-        self.hearings_mut().find_map(|(its, hearing)| (its == id).then_some(hearing))
+        if let (_, Stage::Asking(hearing)) = self.active.get_mut(&id)? { Some(hearing) } else { None }
     }
 
     /// The steps that wait for the store.
@@ -147,20 +177,22 @@ impl Walk {
         self.active.iter().filter(|(_, (_, stage))| !matches!(stage, Stage::Asking(_))).map(|(&id, _)| id)
     }
 
-    /// The size of the step's write, if it is one, and when that was submitted.
-    pub(super) fn write(&self, id: StepId) -> Option<(usize, Time)> {
-        match *self.active.get(&id)? {
-            (Todo { step: Step::Store { ref blocks, .. }, .. }, Stage::Submitted(since)) => {
-                Some((blocks.data.len(), since))
-            }
-            _ => None,
-        }
+    /// What the step takes of the pacer's windows while the store has it, and since when.
+    pub(super) fn in_store(&self, id: StepId) -> Option<(u64, Time)> {
+        self.active.get(&id).and_then(in_store)
     }
 
     pub(super) fn store_done(&mut self, scene: &Scene<impl BlockStore>, id: StepId, result: StoreResult) {
         let Some((Todo { step, whole }, stage)) = self.active.remove(&id) else { return };
         let next = match stage {
-            Stage::Reading(hearing) => step.compared(scene, &hearing, result),
+            Stage::Reading(hearing, _) => {
+                let is_of_versions = matches!(step, Step::Versions { .. });
+                let next = step.compared(scene, &hearing, result);
+                if is_of_versions {
+                    self.last_found = Some(next.steps.iter().filter_map(Step::blocks).sum());
+                }
+                next
+            }
             Stage::Submitted(_) => step.stored(scene, result),
             Stage::Asking(_) => unreachable!("{step:?} has asked the store nothing"),
         };
@@ -183,7 +215,7 @@ impl Walk {
                 }
                 if let Some(read) = todo.step.own_read() {
                     scene.cx.submit(Job::Resync(scene.goal.scope, id), read);
-                    self.active.insert(id, (todo, Stage::Reading(hearing)));
+                    self.active.insert(id, (todo, Stage::Reading(hearing, scene.cx.now)));
                 } else {
                     let next = todo.step.heard(scene, hearing);
                     self.follow(scene, todo.whole, next);

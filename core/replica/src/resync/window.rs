@@ -5,7 +5,7 @@
 //! overtakes a slow answer, and grows again with useful ones. If even a single query takes too long, the leader is
 //! asked for longer gaps, as it is by a gateway.
 //!
-//! Queries for data have a second window, which begins at one. Otherwise the first flight over a very slow link could
+//! Queries for data have a second window, which begins at one page. Otherwise the first flight over a very slow link could
 //! take many minutes, and an epoch would waste all of it. Only pages change that window, so the prompt answers to
 //! small queries cannot hide that every page is overtaken.
 
@@ -29,8 +29,8 @@ pub(super) struct Window {
     /// The slow but useful answers since the limit last changed.
     useful_answers: usize,
     overtaken: Overtaken,
-    /// How many queries for data may be in flight besides the first, for each source and priority.
-    further_pages: usize,
+    /// How many blocks of data may be in flight besides the first page, for each source and priority.
+    further_blocks: usize,
 }
 
 impl Window {
@@ -38,22 +38,27 @@ impl Window {
         self.limit.is_none_or(|limit| in_flight < limit)
     }
 
-    pub(super) fn has_room_for_page(&self, pages_in_flight: usize) -> bool {
-        pages_in_flight <= self.further_pages
+    pub(super) fn has_room_for_page(&self, blocks_in_flight: usize) -> bool {
+        blocks_in_flight <= self.further_blocks
     }
 
     /// Takes the answer to a query for data. That window doubles with each round trip, until a queue builds up
     /// or an epoch overtakes a slow answer.
-    pub(super) fn page_answered(&mut self, cx: &Context<impl BlockStore>, (sent_at, sent_in): (Time, Epoch)) {
+    pub(super) fn page_answered(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        (sent_at, sent_in): (Time, Epoch),
+        blocks: usize,
+    ) {
         let took = cx.now - sent_at;
         let is_wasted = sent_in != cx.view.epoch() && took > cx.tuning.late_after;
-        if self.further_pages == 0 && is_wasted {
+        if self.further_blocks == 0 && is_wasted {
             self.overtaken.observe(cx.now, cx.view.epoch(), took);
         }
-        self.further_pages = if took < cx.tuning.resend_interval && !is_wasted {
-            (self.further_pages + 1).min(cx.tuning.max_tasks * cx.tuning.max_steps_per_task)
+        self.further_blocks = if took < cx.tuning.resend_interval && !is_wasted {
+            (self.further_blocks + blocks).min(cx.tuning.max_tasks * cx.tuning.max_blocks_per_task())
         } else {
-            self.further_pages.saturating_sub(1)
+            self.further_blocks.saturating_sub(blocks)
         };
     }
 

@@ -14,7 +14,9 @@ use std::time::Duration;
 use paddock_types::{AdaptiveWindow, Sample, Time};
 use paddock_wire::{Class, Request, RequestBody};
 
-/// This much work in the store does not count against a window, so that small requests can still share a commit.
+use crate::background_window::BackgroundWindow;
+
+/// This much work in the store does not count against the bulk window, so that small requests can still share a commit.
 const FREE_WORK: u64 = 3;
 /// A lane stops giving way while more writes than this wait, which is about 8 MiB. Their senders wait only for the other two
 /// replicas, so this one would fall ever further behind, and in the end miss writes.
@@ -49,8 +51,15 @@ struct Lane<T> {
     served: u64,
     waiting_write_work: u64,
     in_store: u64,
-    /// The kinds are the powers of two of a request's work, and whether the answer had data.
-    window: AdaptiveWindow<(u32, bool)>,
+    window: Window,
+}
+
+#[derive(Debug)]
+enum Window {
+    /// It keeps nearly every answer prompt. The kinds are the powers of two of a request's work, and whether the answer had data.
+    Bulk(AdaptiveWindow<(u32, bool)>),
+    /// It takes what the drive has to spare, since a resync that falls behind the guests never ends.
+    Background(BackgroundWindow),
 }
 
 impl Ticket {
@@ -85,7 +94,8 @@ fn write_work(request: &Request) -> u64 {
 
 impl<T: AsRef<Request>> Default for Queue<T> {
     fn default() -> Self {
-        Self { lanes: [Lane::new(), Lane::new()] }
+        let windows = [Window::Bulk(AdaptiveWindow::default()), Window::Background(BackgroundWindow::new(1))];
+        Self { lanes: windows.map(Lane::new) }
     }
 }
 
@@ -125,7 +135,16 @@ impl<T: AsRef<Request>> Queue<T> {
         let (lane, work, took) =
             (&mut self.lanes[ticket.lane as usize], ticket.work, now - ticket.admitted_at);
         if now < lane.gives_way_until {
-            lane.window.observe(Sample { kind: (work.ilog2(), has_data), work, took }, lane.in_store, slack);
+            match &mut lane.window {
+                Window::Bulk(window) => {
+                    window.observe(
+                        Sample { kind: (work.ilog2(), has_data), work, took },
+                        lane.in_store,
+                        slack,
+                    );
+                }
+                Window::Background(window) => window.observe(work, took, lane.in_store, slack),
+            }
         }
         lane.in_store -= work;
     }
@@ -159,8 +178,8 @@ impl<T: AsRef<Request>> Queue<T> {
 }
 
 impl<T: AsRef<Request>> Lane<T> {
-    fn new() -> Self {
-        let (links, turns, window) = Default::default();
+    fn new(window: Window) -> Self {
+        let (links, turns) = Default::default();
         Self {
             gives_way_until: Time::ZERO,
             links,
@@ -174,7 +193,10 @@ impl<T: AsRef<Request>> Lane<T> {
 
     /// When the store may be given another request, unless it finishes one before.
     fn open_at(&self) -> Time {
-        let has_room = self.window.has_room(self.in_store.saturating_sub(FREE_WORK));
+        let has_room = match &self.window {
+            Window::Bulk(window) => window.has_room(self.in_store.saturating_sub(FREE_WORK)),
+            Window::Background(window) => window.has_room(self.in_store),
+        };
         if has_room || self.waiting_write_work > MAX_WAITING_WRITE_WORK {
             Time::ZERO
         } else {

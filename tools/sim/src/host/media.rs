@@ -96,6 +96,7 @@ impl Inspection {
         device.cancel_sync_failure();
         device.free_file_system();
         device.set_delay(Duration::ZERO);
+        device.set_gap(Duration::ZERO);
         Ok(Self { store: Store::open(&mut device, settings)?, device })
     }
 

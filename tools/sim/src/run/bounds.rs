@@ -24,7 +24,8 @@ impl Setup {
 
     /// The time to copy so many pages, given that a resync has a bounded number of them under way.
     pub(super) fn time_to_copy(&self, pages: u64) -> Duration {
-        times(self.round_trip(), pages / self.tunings.replica.max_steps_per_task as u64)
+        let replica = &self.tunings.replica;
+        times(self.round_trip(), pages / replica.max_steps_per_task.min(replica.max_pages_per_task) as u64)
     }
 
     /// The time to serve a request of so many blocks. A gateway has one slice of a disk under way at a time, or

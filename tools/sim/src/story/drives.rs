@@ -1,5 +1,7 @@
 //! What a story can do to one drive of a running node.
 
+use std::time::Duration;
+
 use paddock_process::Condition;
 use paddock_store_api::MemoryDevice;
 use paddock_types::{DriveId, Time};
@@ -28,6 +30,13 @@ impl Cluster {
     /// The same, and its node does not notice.
     pub fn starve(&mut self, drive: DriveId) {
         self.world.suspend_strand(self.host_with(drive), Strand::Drive(drive), Time::NEVER);
+    }
+
+    /// Until its store is next opened, each of the drive's operations takes up to `delay`, and only so many start in a second.
+    pub fn slow_down(&mut self, drive: DriveId, delay: Duration, operations_per_second: u32) {
+        let device = self.world.device_mut(drive);
+        device.set_delay(delay);
+        device.set_gap(Duration::from_secs(1) / operations_per_second);
     }
 
     pub fn is_open(&self, drive: DriveId) -> bool {

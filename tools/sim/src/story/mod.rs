@@ -163,6 +163,12 @@ impl Sim {
         Self(Setup { tiny_stores: true, ..self.0 })
     }
 
+    /// Stores that gather changes before they write a leaf, as outside the simulator. A story that times them needs that.
+    #[must_use]
+    pub fn unhurried_leaves(self) -> Self {
+        Self(Setup { eager_leaves: false, carries_data: true, ..self.0 })
+    }
+
     /// Each read, write or sync of a drive takes up to this long.
     #[must_use]
     pub fn drive_delay(self, drive_delay: Duration) -> Self {

@@ -282,8 +282,8 @@ impl Scheduler {
     ) {
         let Some(task) = self.tasks.get_mut(&scope).filter(|task| !task.is_waiting()) else { return };
         let goal = task.goal;
-        if let Some((bytes, since)) = task.walk().and_then(|walk| walk.write(id)).filter(|_| result.is_ok()) {
-            self.pacer.observe(&cx.tuning, cx.has_guests(), (cx.me, bytes), cx.now - since);
+        if let Some((blocks, since)) = task.walk().and_then(|it| it.in_store(id)).filter(|_| result.is_ok()) {
+            self.pacer.stored(cx, blocks, cx.now - since);
         }
         let Some(slot) = goal.slot(cx) else { return self.end(cx, scope, Outcome::Obsolete) };
         let (sources, old_copies) = (&self.sources, &mut self.old_copies);
@@ -312,12 +312,15 @@ impl Scheduler {
         }
         if self.ended.is_empty() {
             self.send_queries(cx);
+            if self.queued.values().all(|scopes| scopes.is_empty()) {
+                self.running.narrow();
+            }
         }
         self.ended.pop_front()
     }
 
     pub(super) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
-        let under_way = self.pages_under_way(cx);
+        let under_way = self.blocks_under_way(cx);
         let paced = self.running.asking().flat_map(|(priority, scope)| {
             let may_ask = move |(_, it): &(StepId, &Hearing)| {
                 it.unsent.iter().any(|&drive| self.sources.may_ask(cx, drive, priority, &it.query))
@@ -353,12 +356,12 @@ impl Scheduler {
     /// Takes the next task from the highest-priority queue that may start another.
     fn dequeue(&mut self, cx: &Context<impl BlockStore>) -> Option<Scope> {
         // Tasks that need a hung seat must not hold up those that have a prompt source. See `Self::can_begin`.
-        let has_capacity = |priority: Priority| self.running.load(priority).prompt < cx.tuning.max_tasks;
+        let has_capacity = |priority: Priority| self.running.has_room(&cx.tuning, priority);
         let has_background_place = |line: &Line| {
             let objects = self.running.iter().take_while(|&(priority, _)| priority == Priority::Request);
             let taken = objects.filter(|&(_, it)| line.is_background(it) && !self.tasks[&it].is_late());
             taken.count() < cx.tuning.max_tasks.div_ceil(BACKGROUND_DIVISOR)
-                && self.running.load(Priority::Request).all < max_running(cx) / 2
+                && self.running.load(Priority::Request).all() < max_running(cx) / 2
         };
         let may_start = |queue: &Queue, line: &Line| {
             has_capacity(queue.priority)
@@ -376,8 +379,8 @@ impl Scheduler {
     /// Whether the task has enough sources that are worth asking now. Anti-entropy must not use up the tasks on a peer
     /// that may be dead, and no tasks may pile up at one.
     fn can_begin(&self, cx: &Context<impl BlockStore>, goal: Goal, slot: Slot) -> bool {
-        let avoids_late =
-            goal.reason.is_anti_entropy() || self.running.load(goal.priority).all >= max_running(cx);
+        let avoids_late = goal.reason.is_anti_entropy()
+            || self.running.load(goal.priority).late + cx.tuning.max_tasks >= max_running(cx);
         let is_usable = |&drive: &DriveId| {
             drive != cx.me
                 && cx.view.is_present(drive)
@@ -411,6 +414,7 @@ impl Scheduler {
             None if task.is_late() => _ = self.review_at.get_or_insert(cx.now + cx.tuning.retry_delay),
             None => {}
             Some(Ok(heard)) => {
+                self.running.completed(&cx.tuning, task);
                 if let (Scope::Slot(slot), false) = (scope, goal.reason.is_offer()) {
                     let walk = (goal.assignment, task.began_at);
                     self.completed.extend(heard.into_iter().map(|source| ((slot, source), walk)));

@@ -11,11 +11,10 @@ use super::Scheduler;
 use crate::context::Context;
 use crate::resync::goal::{FillKind, Reason, Scope};
 use crate::resync::hearing::Hearing;
-use crate::resync::pacer::{cost, takes_a_page};
+use crate::resync::pacer;
 use crate::resync::sources::{SentQuery, Sources};
 use crate::resync::step;
 use crate::resync::task::Task;
-use crate::resync::walk::Walk;
 
 impl Scheduler {
     pub(in crate::resync) fn reply(
@@ -41,9 +40,7 @@ impl Scheduler {
         if let Reason::Fill { kind: FillKind::Move | FillKind::AfterLoss, .. } = sent.goal.reason {
             cx.fill_meter.add(&cx.view, sent.goal.scope.slot(), reply.frame_bytes() as u64);
         }
-        if takes_a_page(&sent.query) && !reply.body.is_refusal() {
-            self.pacer.observe(&cx.tuning, cx.has_guests(), (from, cost(&sent.query)), cx.now - sent.at);
-        }
+        self.pacer.answered(cx, &sent, &reply);
         self.take_reply(cx, sent, reply);
     }
 
@@ -86,7 +83,7 @@ impl Scheduler {
 
     /// Sends as many queries as the pacer and the windows allow, the highest priority first.
     pub(super) fn send_queries(&mut self, cx: &mut Context<impl BlockStore>) {
-        let mut under_way = self.pages_under_way(cx);
+        let mut under_way = self.blocks_under_way(cx);
         for (priority, scope) in Vec::from_iter(self.running.asking()) {
             let task = self.tasks.get_mut(&scope).expect("a running task exists");
             let goal = task.goal;
@@ -100,7 +97,7 @@ impl Scheduler {
                 {
                     let source = hearing.unsent.remove(nth);
                     hearing.asked.push(source);
-                    under_way += usize::from(priority.is_paced() && takes_a_page(&hearing.query));
+                    under_way += if priority.is_paced() { pacer::blocks(&hearing.query) } else { 0 };
                     self.pacer.charge(cx, priority, &hearing.query, under_way);
                     self.sources.send(cx, source, (goal, id), hearing.query.clone());
                 }
@@ -109,20 +106,15 @@ impl Scheduler {
         }
     }
 
-    /// The paced tasks' pages that a source or the store has. A late source must not keep the window from the others.
+    /// The paced tasks' blocks that a source or the store has. A late source must not keep the window from the others.
     /// They are counted only if such a task has a query to send.
-    pub(super) fn pages_under_way(&self, cx: &Context<impl BlockStore>) -> usize {
+    pub(super) fn blocks_under_way(&self, cx: &Context<impl BlockStore>) -> u64 {
         if !self.running.asking().any(|(priority, _)| priority.is_paced()) {
             return 0;
         }
         let paced = self.running.iter().filter(|(priority, _)| priority.is_paced());
-        let pages = |walk: &Walk| {
-            let asked =
-                walk.hearings().filter(|(_, it)| takes_a_page(&it.query)).flat_map(|(_, it)| &it.asked);
-            asked.filter(|&&source| !self.sources.is_late(cx, source)).count()
-                + walk.submitted().filter_map(|id| walk.write(id)).count()
-        };
-        paced.filter_map(|(_, scope)| self.tasks[&scope].walk()).map(pages).sum()
+        let walks = paced.filter_map(|(_, scope)| self.tasks[&scope].walk());
+        self.sources.paced_blocks(cx) + walks.map(|walk| walk.blocks_in_store).sum::<u64>()
     }
 }
 
