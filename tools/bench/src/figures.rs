@@ -47,8 +47,14 @@ impl<P> Figures<P> {
         self.add(Figure { name, value, unit, at_most, ..Figure::default() });
     }
 
-    pub(crate) fn at_least(&mut self, name: &'static str, value: f64, unit: &'static str, goal: f64) {
-        self.add(Figure { name, value, unit, at_least: Some(goal), ..Figure::default() });
+    pub(crate) fn at_least(
+        &mut self,
+        name: &'static str,
+        value: f64,
+        unit: &'static str,
+        at_least: Option<f64>,
+    ) {
+        self.add(Figure { name, value, unit, at_least, ..Figure::default() });
     }
 
     pub(crate) fn count(&mut self, name: &'static str, count: usize, at_most: Option<usize>) {

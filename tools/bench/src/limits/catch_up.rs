@@ -23,6 +23,8 @@ use crate::{Error, interrupt};
 
 /// A drive's pacer promises this for a slot that lacks a copy.
 const LEAST_MIB_PER_SECOND: f64 = 24.0;
+/// After a longer cut, the laggards would compare their slots with the others, and fetch what they lack unasked.
+const LONGEST_CUT: Duration = Duration::from_secs(10);
 
 /// Start a cluster on this machine, write scattered blocks, and time how they are copied to nodes that lack them
 #[derive(Debug, clap::Args)]
@@ -75,7 +77,7 @@ pub(crate) struct Plan {
 enum Trial {
     /// A zone is reserved, stopped and started again, and fetches what it has missed
     Reboot,
-    /// The gateway cannot reach one zone. Then another stops, and gets stand-ins once the first is levelled; needs root
+    /// The gateway cannot reach one zone for up to 10 s. Then another stops, and gets stand-ins by levellings; needs root
     Levelling,
     /// A zone's drives are wiped, and filled anew
     Rebuild,
@@ -132,22 +134,28 @@ impl Run<'_> {
                 Ok(self.rejoin_epochs(&zone)?.iter().zip(&rejoins).all(|(now, then)| now > then))
             })?;
         }
-        let (drives, copying) = (self.read_drives(), Instant::now());
+        // The rate leaves out the nodes' start, and whatever was copied before that was seen to have ended.
+        let (drives, copying, at_first) = (self.read_drives(), Instant::now(), paddock.copied()?);
         let (name, is_done) = match trial {
             Trial::Levelling => ("until it had stand-ins", self.await_stand_ins(&zone)?),
             Trial::Reboot | Trial::Rebuild => ("until three copies", paddock.await_three_copies(limit)?),
         };
         let (took, copying) = (began.elapsed(), copying.elapsed());
         self.figures.wait(name, took, is_done, (trial == Trial::Reboot).then_some(plan.away));
-        let copied = copied_between(&before, &paddock.copied()?);
-        let mib = (copied.catch_up_bytes + copied.moved_bytes) as f64 / MIB;
-        self.figures.note("copied", mib, "MiB", None);
+        let after = paddock.copied()?;
+        let [all, timed] = [before, at_first].map(|then| {
+            let copied = copied_between(&then, &after);
+            (copied.catch_up_bytes + copied.moved_bytes) as f64 / MIB
+        });
+        self.figures.note("copied", all, "MiB", None);
         let receiving_drives = zone.len() * usize::from(paddock.cluster().manifest()?.options.drives.get());
-        let rate = mib / copying.as_secs_f64() / receiving_drives as f64;
-        self.figures.at_least("into each drive", rate, "MiB/s", LEAST_MIB_PER_SECOND);
+        let rate = timed / copying.as_secs_f64() / receiving_drives as f64;
+        // A levelling has so little to copy that its epochs can take most of its time.
+        let goal = |least| (trial != Trial::Levelling).then_some(least);
+        self.figures.at_least("into each drive", rate, "MiB/s", goal(LEAST_MIB_PER_SECOND));
         if let Some((spare, (now, then))) = spare.zip(self.read_drives().zip(drives)) {
             self.figures.note("a drive could spare, in 4 KiB requests", spare, "MiB/s", None);
-            self.figures.at_least("of which it used", 100.0 * rate / spare, "%", 50.0);
+            self.figures.at_least("of which it used", 100.0 * rate / spare, "%", goal(50.0));
             self.figures.note(
                 "the busiest drive, of its limits",
                 100.0 * utilisation(&now, &then),
@@ -163,7 +171,7 @@ impl Run<'_> {
 
     /// Lets the guests write what is to be copied. Returns the levelling's cut, which still holds.
     fn hold_back(&self, trial: Trial, zone: &[Member]) -> Result<Option<Partition>, Error> {
-        let mut cut = None;
+        let (mut cut, mut span) = (None, self.plan.away);
         match trial {
             Trial::Reboot => {
                 self.paddock.run(&format!("maintenance begin {}", names(zone).join(" ")))?;
@@ -172,10 +180,11 @@ impl Run<'_> {
             Trial::Levelling => {
                 let gateways = self.members(&Role::Gateway)?;
                 cut = Some(Partition::between(&addresses(&gateways), &addresses(&self.laggards()?))?);
+                span = span.min(LONGEST_CUT);
             }
             Trial::Rebuild => {}
         }
-        interrupt::sleep(self.plan.away).map(|()| cut)
+        interrupt::sleep(span).map(|()| cut)
     }
 
     /// Sets the copying off.

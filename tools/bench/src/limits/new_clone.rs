@@ -67,12 +67,9 @@ impl Plan {
         let is_answered = self.read(&Uri::unix(&sockets[1], "web"))?;
         figures.wait("opening it, and its first read", began.elapsed(), is_answered, Some(GOAL));
         interrupt::sleep(self.watch.saturating_sub(night_ended.elapsed()))?;
-        figures.note(
-            "the largest node at its peak",
-            largest_peak_mib(paddock)?,
-            "MiB",
-            Some(MEMORY_GOAL_MIB),
-        );
+        // While the read still waits, the nodes may still be growing.
+        let goal = is_answered.then_some(MEMORY_GOAL_MIB);
+        figures.note("the largest node at its peak", largest_peak_mib(paddock)?, "MiB", goal);
         Ok(figures)
     }
 
