@@ -130,6 +130,11 @@ impl Disk {
         self.stripes().slots(self.size)
     }
 
+    /// Successive turns take each of its stripes in turn.
+    pub fn slots_of_stripe(&self, turn: usize) -> impl Iterator<Item = SlotId> {
+        self.stripes().slots_of_stripe(self.size, turn)
+    }
+
     pub fn objects_in(&self, slot: SlotId) -> impl Iterator<Item = ObjectIndex> {
         self.stripes().objects_in(self.size, slot)
     }

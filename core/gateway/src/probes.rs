@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway_types::{Context, Output};
-use paddock_membership::{Disk, Member, Probed};
+use paddock_membership::{Member, Probed};
 use paddock_placement::tie_break;
 use paddock_quorum_io::quorum::tracker::ReplicaTracker;
 use paddock_types::{DiskId, DriveId, Epoch, NodeId, SlotId, Time};
@@ -137,7 +137,9 @@ impl Probes {
             }
             self.watch(cx, drive);
         }
-        let slots = disks.filter_map(|id| cx.view.disk(id)).flat_map(Disk::slots);
+        // Guests wait meanwhile, and one large disk has thousands of slots.
+        let slots =
+            disks.filter_map(|id| cx.view.disk(id)).flat_map(|disk| disk.slots_of_stripe(self.rounds));
         let replicas = slots.filter_map(|id| cx.view.slot(id)).flat_map(|slot| slot.occupants());
         let mut turns = Vec::from_iter(BTreeSet::from_iter(replicas));
         turns.retain(|&drive| cx.view.is_present(drive));

@@ -33,8 +33,16 @@ impl Vouching {
         self.seats.is_empty()
     }
 
-    /// Notes the seats that were verified in the `earlier` view, and whose drives have rejoined since.
-    pub fn note_rejoins(&mut self, cx: &Context, io: &QuorumIo, earlier: &Excerpt, disk: &Disk) {
+    /// Notes the seats that were verified in the `earlier` view, and whose drives have rejoined since. Unless one of those
+    /// drives `is_doubted` there is nothing to vouch for, and guests need not wait for a look at every slot of large disks.
+    pub fn note_rejoins(
+        &mut self,
+        cx: &Context,
+        io: &QuorumIo,
+        earlier: &Excerpt,
+        disk: &Disk,
+        is_doubted: bool,
+    ) {
         // A stand-in that had acknowledged nothing at its last rejoin may have done so since.
         let boot_in = |state: &Excerpt, drive| state.drive(drive).map(|it| it.rejoin_epoch);
         self.seats.retain(|&(_, drive), seen| {
@@ -42,7 +50,7 @@ impl Vouching {
         });
         // A dead gateway's writes and a transfer's may have been acknowledged after the last answer to this gateway.
         let has_no_other_writer = |it: &Disk| !it.unclean && it.history.transfers().next().is_none();
-        let Some((position, epoch)) = self.attached_at else { return };
+        let Some((position, epoch)) = self.attached_at.filter(|_| is_doubted) else { return };
         if !has_no_other_writer(disk) || !earlier.disk(disk.id).is_some_and(has_no_other_writer) {
             return;
         }

@@ -84,6 +84,13 @@ impl Stripes<'_> {
         slots
     }
 
+    /// The slots of one stripe of such a disk. Successive turns take each stripe in turn.
+    pub fn slots_of_stripe(self, size: u64, turn: usize) -> impl Iterator<Item = SlotId> {
+        let (objects, stripes) = (object_count(size), object_count(size).div_ceil(STRIPE_OBJECTS).max(1));
+        let first = u32::try_from(turn % stripes as usize).expect("it is below a u32") * STRIPE_OBJECTS;
+        (first..objects.min(first + u32::from(self.width))).map(move |head| self.slot_of(ObjectIndex(head)))
+    }
+
     /// The objects that a disk of this many bytes has in one slot.
     pub fn objects_in(self, size: u64, slot: SlotId) -> impl Iterator<Item = ObjectIndex> {
         let column = move |head: u32| {

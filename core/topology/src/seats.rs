@@ -37,6 +37,13 @@ impl Topology {
         self.slots.doubted_at(drive)
     }
 
+    /// False only if none of the drive's seats is unverified. It visits only the slots in which the drive stands in.
+    pub fn may_be_unverified(&self, drive: DriveId) -> bool {
+        let is_unverified =
+            |slot| self.slot(slot).and_then(|it| it.standing_of(drive)) == Some(Standing::Unverified);
+        self.doubted_at(drive).is_some() || self.stand_in_slots(drive).any(is_unverified)
+    }
+
     /// Whether most of the running drives are catching up, as after a cold start.
     pub fn are_most_catching_up(&self) -> bool {
         self.members.are_most_catching_up()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use paddock_catalogue::Disk;
-use paddock_topology::{GatewayProcess, Session};
+use paddock_topology::{GatewayProcess, Session, Standing};
 use paddock_types::{GatewayId, Peer};
 
 use super::Subject;
@@ -110,5 +110,10 @@ fn check_disk(both: [&State; 2], disk: &Disk, host: GatewayId) {
     }
     for slot in disk.slots() {
         same!(both, |it| (it.slot(slot), it.levelled_in(slot), it.seat_to_level(slot)));
+        for seat in both[0].slot(slot).into_iter().flat_map(|it| it.seats) {
+            let is_known =
+                seat.standing != Standing::Unverified || both[0].may_be_unverified(seat.occupant());
+            assert!(is_known, "an excerpt rules out a doubt that it has");
+        }
     }
 }

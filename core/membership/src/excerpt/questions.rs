@@ -70,6 +70,7 @@ questions! {
     fn is_stalled(slot: SlotId) -> bool;
     fn last_rejoin() -> Epoch;
     fn latest_generation() -> Generation;
+    fn may_be_unverified(drive: DriveId) -> bool;
     fn member(node: NodeId) -> Option<&Member>;
     fn member_named(name: &str) -> Option<(NodeId, &Member)>;
     fn members() -> impl ExactSizeIterator<Item = (NodeId, &Member)>;
