@@ -1,5 +1,7 @@
 # Excerpts
 
+[Excerpts at each epoch](excerpts-at-each-epoch.md) has changed how slots travel, and supersedes the figures and limits below.
+
 ## The problem
 
 A gateway followed the log, and so held the whole state. At 1,000 nodes of 12 drives and 200,000 disks with seven snapshots each, that is 523 MiB of memory and a download of 105 MiB.

@@ -136,6 +136,7 @@ These files still tell of an open case, which a later design has cured.
 
 ## Fixed
 
+- [Large disks stalled all guests of their host at each epoch](large-disks-stall-a-host-at-each-epoch.md)
 - [A client that timed out passed for one that had ended](timed-out-client-passes-for-ended.md)
 - [A runner took a standby's mark off before the lost data was replaced](runner-unmarks-a-standby-too-early.md)
 - [The commands and the gateway of a rehearsal's copy work on the original](a-copy-s-clients-reach-the-original.md)

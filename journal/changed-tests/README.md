@@ -27,6 +27,7 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with many drives](drives.md)
 - [Emulated guests](emulated-guests.md)
 - [Tests that changed with [excerpts](../excerpts.md)](excerpts.md)
+- [Tests that changed when slots began to travel as patches](excerpts-at-each-epoch.md)
 - [Fences and owners](fences-and-owners.md)
 - [Tests that changed with the fill](fill.md)
 - [Tests that changed with the rule for drives after a forced quorum](forced-quorums.md)

@@ -4,15 +4,17 @@
 //! subscriber is due a push.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
+use bytes::Bytes;
 use paddock_learner::applied::{AppliedEntry, AppliedState};
 use paddock_learner::codec::{budget, size_of};
 use paddock_learner::log::Log;
 use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Ordered, Statement};
 use paddock_learner::proposer::{MAX_IN_FLIGHT, checksum};
 use paddock_learner::{MAX_MESSAGE_BYTES, Outbox};
-use paddock_membership::{Cut, Cutter, PartId, Proposal, ProposalId, Refusal};
+use paddock_membership::{Cut, Cutter, PartId, Place, Proposal, ProposalId, Refusal, patch};
 use paddock_types::{GatewayId, Peer, Position, Time};
 
 use crate::shipper::SUBSCRIPTION_TIMEOUT;
@@ -21,10 +23,15 @@ use crate::shipper::SUBSCRIPTION_TIMEOUT;
 /// it, which is some three times what that takes, and it waits once it owes more than [`MAX_DEBT`].
 const COST_PER_BYTE: Duration = Duration::from_nanos(40);
 const MAX_DEBT: Duration = Duration::from_secs(1);
+/// A push for which no I/O waits stops at this debt already, so that an epoch finds credit left.
+const MAX_DEBT_WITHOUT_HURRY: Duration = Duration::from_millis(250);
+/// Readers are served in the order of their debts. A new one costs a hundred times as much as an epoch does, and when a
+/// voter dies many come at once. So each begins with this debt, and the others' epochs go ahead of it.
+const FIRST_DEBT: Duration = Duration::from_millis(100);
 /// Looking at a proposal or at a part's id is charged as this many bytes.
 const BYTES_PER_LOOK: usize = 8;
 /// After this much work the feeder pauses, so that the driver sends what it has and hears the other voters.
-const BURST_BYTES: usize = 1 << 20;
+const BURST_BYTES: usize = 512 << 10;
 const PAUSE: Duration = Duration::from_micros(200);
 /// Room for what a message has beside its excerpt.
 const ENVELOPE_BYTES: usize = 1024;
@@ -52,7 +59,12 @@ struct Reader {
     request: ExcerptRequest,
     /// The sum of that request's parts.
     total: PartId,
+    /// The bundles among those parts that this node has made, and among the parts before: a request may have crossed
+    /// the last push.
+    bundles: BTreeMap<PartId, (Place, Bytes)>,
     awaited: BTreeSet<ProposalId>,
+    /// Its place in [`Feeder::due`].
+    turn: Option<Time>,
     /// It is forgotten then, unless it asks again.
     until: Time,
     /// By then it has paid for the work so far.
@@ -66,21 +78,27 @@ impl Feeder {
     }
 
     pub(crate) fn ask(&mut self, now: Time, gateway: GatewayId, mut request: ExcerptRequest) {
-        let reader = self.readers.entry(gateway).or_default();
+        let new = || Reader { paid_at: now + FIRST_DEBT, ..Reader::default() };
+        let reader = self.readers.entry(gateway).or_insert_with(new);
         request.subjects.truncate(ExcerptRequest::MAX_SUBJECTS);
         reader.awaited = request.awaited.drain(..).take(MAX_IN_FLIGHT).collect();
-        reader.total = PartId::sum(request.parts.iter().copied());
-        (reader.request, reader.until) = (request, now + SUBSCRIPTION_TIMEOUT);
+        reader.set_parts(mem::take(&mut request.parts));
+        reader.request = ExcerptRequest { parts: mem::take(&mut reader.request.parts), ..request };
+        reader.until = now + SUBSCRIPTION_TIMEOUT;
         self.sweep_at = self.sweep_at.min(reader.until);
-        self.push_to([gateway]);
+        self.push_to(gateway, true);
     }
 
-    pub(crate) fn push_to(&mut self, gateways: impl IntoIterator<Item = GatewayId>) {
-        let turn_of = |gateway| {
-            let debt = self.readers.get(&gateway)?.paid_at - Time::ZERO;
-            Some((Time::ZERO + debt.saturating_sub(MAX_DEBT), gateway))
-        };
-        self.due.extend(gateways.into_iter().filter_map(turn_of));
+    pub(crate) fn push_to(&mut self, gateway: GatewayId, is_urgent: bool) {
+        let Some(reader) = self.readers.get_mut(&gateway) else { return };
+        let credit = if is_urgent { MAX_DEBT } else { MAX_DEBT_WITHOUT_HURRY };
+        let turn = Time::ZERO + (reader.paid_at - Time::ZERO).saturating_sub(credit);
+        if reader.turn.is_none_or(|earlier| turn < earlier) {
+            if let Some(earlier) = reader.turn.replace(turn) {
+                self.due.remove(&(earlier, gateway));
+            }
+            self.due.insert((turn, gateway));
+        }
     }
 
     pub(crate) fn proposed(&mut self, gateway: GatewayId, proposals: &[Proposal]) {
@@ -136,6 +154,7 @@ impl Feeder {
         outbox: &mut Outbox,
     ) -> usize {
         let Some(reader) = self.readers.get_mut(&gateway) else { return 0 };
+        reader.turn = None;
         let (state, ExcerptRequest { position, epoch, .. }) = (applied.state(), &reader.request);
         let (position, mut work) = (*position, 0);
         let mut excerpt = Excerpt {
@@ -152,7 +171,7 @@ impl Feeder {
             let (cut, cutting) = cutter.cut(gateway, &reader.request.subjects);
             let Some(cut) = cut else {
                 reader.charge(now, cutting);
-                self.push_to([gateway]);
+                self.push_to(gateway, true);
                 return cutting;
             };
             (excerpt.contents, work) = (reader.contents(&cut, self.batch_bytes), cutting);
@@ -200,20 +219,52 @@ impl Reader {
         self.paid_at = self.paid_at.max(now) + COST_PER_BYTE * u32::try_from(work).unwrap_or(u32::MAX);
     }
 
+    fn set_parts(&mut self, parts: BTreeSet<PartId>) {
+        self.bundles.retain(|id, _| parts.contains(id) || self.request.parts.contains(id));
+        (self.total, self.request.parts) = (PartId::sum(parts.iter().copied()), parts);
+    }
+
     /// What takes the gateway to this excerpt, or nearer to it.
     fn contents(&mut self, cut: &Cut, batch_bytes: usize) -> Contents {
-        if cut.total == self.total {
-            return Contents::Same(cut.total);
+        let all = Vec::from_iter(cut.parts().map(|(&id, _)| id));
+        let total = PartId::sum(all.iter().copied());
+        let contents = if total == self.total {
+            Contents::Same(total)
+        } else {
+            // An excerpt is of use only once it is whole, and parts keep changing. So each message must carry many.
+            let room = MAX_CONTENTS_BYTES.saturating_sub(all.len() * size_of(&total));
+            let (mut fits, mut is_whole) = (budget(room.min(4 * batch_bytes)), true);
+            let fitting = self.lacking(cut).take_while(|(_, bytes)| {
+                is_whole = fits(bytes.len());
+                is_whole
+            });
+            let (sent, new): (Vec<_>, _) = fitting.unzip();
+            self.set_parts(if is_whole {
+                all.iter().copied().collect()
+            } else {
+                self.request.parts.iter().copied().chain(sent).collect()
+            });
+            Contents::Listed { all, new }
+        };
+        for (id, place, bytes) in cut.bundles().filter(|(id, ..)| self.request.parts.contains(id)) {
+            self.bundles.entry(id).or_insert_with(|| (place, bytes.clone()));
         }
-        let (kept, lacking): (Vec<_>, Vec<_>) =
-            cut.parts().partition(|(id, _)| self.request.parts.contains(id));
-        // An excerpt is of use only once it is whole, and parts keep changing. So each message must carry many.
-        let room = MAX_CONTENTS_BYTES.saturating_sub((kept.len() + lacking.len()) * size_of(&cut.total));
-        let mut fits = budget(room.min(4 * batch_bytes));
-        let new = Vec::from_iter(lacking.into_iter().take_while(|(_, bytes)| fits(bytes.len())));
-        self.request.parts = kept.iter().chain(&new).map(|&(&id, _)| id).collect();
-        self.total = PartId::sum(self.request.parts.iter().copied());
-        let new = new.into_iter().map(|(_, bytes)| bytes.clone()).collect();
-        Contents::Listed { all: cut.parts().map(|(&id, _)| id).collect(), new }
+        contents
+    }
+
+    /// The parts that the gateway lacks, each with what to send for it. The patches come first, since a gateway that is
+    /// being sent a large excerpt drops a bundle that is out of date.
+    fn lacking(&self, cut: &Cut) -> impl Iterator<Item = (PartId, Bytes)> {
+        let held = self.bundles.iter().filter(|(id, _)| self.request.parts.contains(id));
+        let bases = BTreeMap::from_iter(held.map(|(&id, (place, bytes))| (*place, (id, &bytes[..]))));
+        let with_base = |(&id, bytes)| {
+            (id, bytes, Place::of(Bytes::as_ref(bytes)).and_then(|it| bases.get(&it).copied()))
+        };
+        let mut lacking =
+            Vec::from_iter(cut.parts().filter(|(id, _)| !self.request.parts.contains(id)).map(with_base));
+        lacking.sort_by_key(|(_, _, base)| base.is_none());
+        lacking
+            .into_iter()
+            .map(|(id, bytes, base)| (id, base.map_or_else(|| bytes.clone(), |base| patch(base, bytes))))
     }
 }

@@ -29,8 +29,8 @@ pub(crate) struct LogShipper {
     next_push_at: Time,
     /// Some subscriber has not been sent all installed entries.
     has_backlog: bool,
-    /// The gateways whose push has come due.
-    pub(crate) due_gateways: Vec<GatewayId>,
+    /// The gateways whose push has come due, and whether I/O waits for it.
+    pub(crate) due_gateways: Vec<(GatewayId, bool)>,
 }
 
 struct Subscriber {
@@ -142,7 +142,7 @@ impl LogShipper {
                         log.send(peer, subscriber.sent, SizeLimit::Batch(self.batch_bytes), outbox)
                     }
                     Peer::Gateway(gateway) => {
-                        self.due_gateways.push(gateway);
+                        self.due_gateways.push((gateway, urgent));
                         log.head
                     }
                 };

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use paddock_membership::{Assembly, PartId, Parts, Subject};
+use bytes::Bytes;
+use paddock_membership::{Assembly, PartId, Parts, Place, Subject, unpatch};
 use paddock_types::Position;
 
 use crate::codec::{MAX_MESSAGE_BYTES, budget, size_of};
@@ -17,6 +18,8 @@ pub(crate) struct Holdings {
     installed: Assembly,
     /// Parts of an excerpt that is not complete yet.
     spare: Parts,
+    /// The bundles that were last replaced. If another node has done that, the source still sends patches for them.
+    former: Parts,
     /// How often each subject is held.
     held: BTreeMap<Subject, usize>,
     /// Those of them that the installed excerpt does not cover.
@@ -81,7 +84,11 @@ impl Holdings {
             }
             Contents::Listed { all, new } => {
                 let all = BTreeSet::from_iter(all);
-                self.spare.extend(new.into_iter().map(|bytes| (PartId::of(&bytes), bytes)));
+                // At an epoch several nodes may answer alike.
+                if all.iter().any(|id| !self.installed.parts().contains_key(id)) {
+                    let new = new.into_iter().filter_map(|sent| unpatch(sent, |base| self.find(base)));
+                    self.spare.extend(Vec::from_iter(new.map(|bytes| (PartId::of(&bytes), bytes))));
+                }
                 self.spare.retain(|id, _| all.contains(id));
                 all
             }
@@ -89,11 +96,12 @@ impl Holdings {
         if position == self.installed.state().position() && self.installed.parts().keys().eq(&all) {
             return Receipt::Installed;
         }
-        let find = |id| Some((id, self.installed.parts().get(&id).or(self.spare.get(&id))?.clone()));
+        let find = |id| Some((id, self.find(id)?.clone()));
         let Some(parts) = all.into_iter().map(find).collect() else { return Receipt::Incomplete };
         let Some(assembly) = self.installed.with(position, parts) else { return Receipt::Useless };
         // The workers rely on what they hold, so a subject that was covered must stay so.
-        if self.covered().all(|subject| assembly.state().covers(subject)) {
+        let covers_the_same = assembly.state().covers_the_same_as(self.installed.state());
+        if covers_the_same || self.covered().all(|subject| assembly.state().covers(subject)) {
             Receipt::New(Box::new(assembly))
         } else {
             Receipt::Incomplete
@@ -102,6 +110,14 @@ impl Holdings {
 
     pub(crate) fn install(&mut self, LogId { term, position }: LogId, assembly: Assembly) {
         self.lacking.retain(|subject| !assembly.state().covers(subject));
+        let is_replaced = |&(id, bytes): &(&PartId, &Bytes)| {
+            Place::of(bytes).is_some() && !assembly.parts().contains_key(id)
+        };
+        let replaced = self.installed.parts().iter().filter(is_replaced);
+        let replaced = Parts::from_iter(replaced.map(|(&id, bytes)| (id, bytes.clone())));
+        if !replaced.is_empty() {
+            self.former = replaced;
+        }
         (self.installed, self.spare) = (assembly, Parts::new());
         let first = self.terms.pop_back_if(|(last, _)| *last == term).map_or(position, |(_, it)| *it.start());
         self.terms.push_back((term, first..=position));
@@ -115,6 +131,10 @@ impl Holdings {
     pub(crate) fn check_invariants(&self) {
         let lacking = self.held.keys().filter(|subject| !self.installed.state().covers(subject));
         assert!(lacking.eq(&self.lacking), "a subject is missing, and nobody looks for it");
+    }
+
+    fn find(&self, id: PartId) -> Option<&Bytes> {
+        [self.installed.parts(), &self.spare, &self.former].into_iter().find_map(|parts| parts.get(&id))
     }
 
     fn covered(&self) -> impl Iterator<Item = &Subject> {

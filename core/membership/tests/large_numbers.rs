@@ -40,31 +40,6 @@ fn the_audit_log_names_every_disk_of_a_large_batch_of_snapshots() {
     expect_failure("is in no record", || assert!(names.iter().all(is_named), "a disk is in no record"));
 }
 
-/// Each epoch that changes those slots sends them all again, and the gateway follows it only once it has them.
-#[test]
-fn a_host_s_excerpt_does_not_grow_with_the_size_of_disks_that_it_has_not_opened() {
-    let excerpt_bytes = |size| {
-        let mut cluster = Cluster::new(3, 3);
-        let host = cluster.hello("g1", 1).gateway;
-        for name in ["a", "b", "c", "d"] {
-            cluster.command(Command::create_disk(name, size)).unwrap();
-            let token =
-                NewToken { snapshot: None, host, role: Role::Writer, label: name.into(), random: [7; 12] };
-            cluster
-                .command(Command::CreateToken { disk: cluster.disk(name).id, token: token.into() })
-                .unwrap();
-        }
-        let mut cutter = Cutter::new(&cluster.state);
-        cutter.cut(host, &[]).0.unwrap().parts().map(|(_, bytes)| bytes.len()).sum::<usize>()
-    };
-
-    let [small, large] = [GIB, 1024 * GIB].map(excerpt_bytes);
-
-    expect_failure("bytes for the large disks", || {
-        assert!(large < 2 * small, "{large} bytes for the large disks, against {small}");
-    });
-}
-
 #[test]
 fn the_refusal_of_a_drive_too_many_names_the_limit() {
     let mut cluster = Cluster::new(3, 3);

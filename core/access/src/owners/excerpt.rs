@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use paddock_catalogue::Disk;
 use paddock_state_base::{SnapshotId, Token, changed_keys};
-use paddock_types::{GatewayId, Position};
+use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Readers;
@@ -132,6 +132,17 @@ impl Owners {
             changed.flat_map(|id| both.map(|it| Some(it?.get(&id)?.export.as_str()))).flatten().collect()
         };
         changed_keys(&earlier.readers, &self.readers).map(|host| (host, exports(host))).collect()
+    }
+
+    pub fn has_keys_of(&self, host: GatewayId, disk: DiskId) -> bool {
+        self.index().has(host, disk)
+    }
+
+    /// Whether [`Self::revoked_processes`] has the disk of this name for the host, or one of its snapshots.
+    pub fn has_revoked_process_under(&self, name: &str, host: GatewayId) -> bool {
+        exports_of(&self.revocations, name)
+            .flat_map(|(_, all)| all)
+            .any(|it| it.host == host && it.is_watched())
     }
 
     /// For each host, the exports that one of its processes or tokens has lost. The host's gateway reports the end of those.

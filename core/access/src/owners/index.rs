@@ -52,6 +52,10 @@ impl Index {
             && self.hold_elapsed.keys().eq(other.hold_elapsed.keys())
     }
 
+    pub(crate) fn has(&self, host: GatewayId, disk: DiskId) -> bool {
+        self.by_host.contains(&(host, disk))
+    }
+
     pub fn of_host(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
         self.by_host.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
     }

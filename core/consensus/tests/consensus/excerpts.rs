@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_consensus::{Message, Tuning};
+use paddock_consensus::{Message, Output, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_learner::log::LogId;
 use paddock_learner::message::{Contents, Excerpt, ExcerptRequest, Request, Statement};
@@ -385,12 +385,28 @@ fn opening(state: &State, by: GatewayProcess, name: &str) -> Event {
 }
 
 #[test]
-fn a_gateway_with_forty_thousand_disks_gets_its_excerpt() {
-    assert!(is_fed_with(40_000));
+fn a_gateway_with_seventy_thousand_disks_gets_its_excerpt() {
+    assert!(is_fed_with(70_000));
 }
 
 #[test]
-fn a_gateway_with_seventy_thousand_disks_gets_its_excerpt() {
-    let is_fed = is_fed_with(70_000);
-    expect_failure("no excerpt", || assert!(is_fed, "the gateway has no excerpt"));
+fn a_node_serves_the_gateways_that_it_knows_before_new_ones() {
+    let (mut cluster, _) = with_disks(100, Tuning::default());
+    let subjects = Vec::from_iter((0..100).map(|disk| name(&format!("d{disk}"))));
+    let request = Request::Excerpt(Box::new(ExcerptRequest { subjects, ..ExcerptRequest::default() }));
+    let first_served = |cluster: &mut Cluster, askers: &[Peer]| {
+        cluster.tell(0, |process, now| {
+            askers.iter().for_each(|&it| process.control.receive(now, it, request.clone().into()));
+            std::iter::from_fn(|| process.control.poll(now)).find_map(|output| match output {
+                Output::Send { to: to @ Peer::Gateway(_), .. } => Some(to),
+                _ => None,
+            })
+        })
+    };
+    let askers = Vec::from_iter((0..20).map(|number| Peer::Gateway(GatewayId::of(&format!("hv-{number}")))));
+    cluster.run_for(seconds(2));
+    first_served(&mut cluster, &askers[19..]);
+    cluster.run_for(seconds(1));
+
+    assert_eq!(first_served(&mut cluster, &askers), Some(askers[19]));
 }

@@ -50,7 +50,8 @@ pub enum Contents {
     None,
     /// The [sum](PartId::sum) of the excerpt's parts, which the gateway was taken to have.
     Same(PartId),
-    /// All its parts, and the bytes of those that the gateway lacks, as far as they fit.
+    /// All its parts, and the bytes of those that the gateway lacks, as far as they fit. A
+    /// [patch](paddock_membership::patch) may stand for a bundle.
     Listed { all: Vec<PartId>, new: Vec<Bytes> },
 }
 

@@ -24,6 +24,10 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(disks: usize) -> Self {
+        Self::with_gateways_of(disks, DISKS_PER_GATEWAY)
+    }
+
+    pub fn with_gateways_of(disks: usize, per_gateway: usize) -> Self {
         let mut cluster = Cluster::new(0, ZONES);
         for node in 0..NODES {
             let name = format!("n{}", node + 1);
@@ -38,8 +42,7 @@ impl Fleet {
                 |number| Event::command(Command::create_disk(&format!("vm-{number:06}"), 50 * GIB), seen);
             cluster.order_all((first..disks.min(first + BATCH)).map(create).collect());
         }
-        let hosts =
-            (0..disks.div_ceil(DISKS_PER_GATEWAY)).map(|number| cluster.hello(&format!("hv-{number}"), 1));
+        let hosts = (0..disks.div_ceil(per_gateway)).map(|number| cluster.hello(&format!("hv-{number}"), 1));
         let hosts = Vec::from_iter(hosts);
         let disks = cluster.state.disks().map(|disk| disk.id).collect();
         let mut fleet = Self { cluster, disks, random: fastrand::Rng::with_seed(1) };

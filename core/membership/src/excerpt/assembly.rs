@@ -1,11 +1,14 @@
 //! Puts a gateway's state together from the parts of an excerpt.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::EitherOrBoth;
 use paddock_catalogue::Ownership;
 use paddock_topology::Settings;
 use paddock_types::{NodeId, Position};
 
+use super::bundle::{Place, compare};
 use super::part::{Named, Part, Parts};
 use super::{Coverage, Subject};
 use crate::State;
@@ -38,14 +41,56 @@ impl Assembly {
     pub fn with(&self, position: Position, parts: Parts) -> Option<Self> {
         let mut state = self.state.clone();
         state.topology_mut().position = position;
-        // Two disks may share a slot, so every old record must be gone before a new one comes.
-        for (_, bytes) in self.parts.iter().filter(|(id, _)| !parts.contains_key(id)) {
-            state.take_out(Part::decode(bytes, &self.parts)?);
+        let (gone, new) = (Difference::of(&self.parts, &parts), Difference::of(&parts, &self.parts));
+        // What an old part has put in must be gone before a new one comes. But a slot can be overwritten, which is faster.
+        let (mut gone_slots, mut new_slots) = (Vec::new(), Vec::new());
+        for bytes in gone.without(&new) {
+            match Part::decode(bytes, &self.parts)? {
+                Part::Slot(_, record) => gone_slots.push(record.id),
+                part => state.take_out(part),
+            }
         }
-        for (_, bytes) in parts.iter().filter(|(id, _)| !self.parts.contains_key(id)) {
-            state.put_in(Part::decode(bytes, &parts)?);
+        for bytes in new.without(&gone) {
+            let part = Part::decode(bytes, &parts)?;
+            if let Part::Slot(_, record) = &part {
+                new_slots.push(record.id);
+            }
+            state.put_in(part);
+        }
+        new_slots.sort();
+        for slot in gone_slots.into_iter().filter(|slot| new_slots.binary_search(slot).is_err()) {
+            state.topology_mut().slots.forget(slot);
         }
         Some(Self { state, parts })
+    }
+}
+
+/// The parts that only one of two excerpts has.
+#[derive(Default)]
+struct Difference<'a> {
+    loose: Vec<&'a [u8]>,
+    bundles: BTreeMap<Place, &'a [u8]>,
+}
+
+impl<'a> Difference<'a> {
+    fn of(one: &'a Parts, other: &Parts) -> Self {
+        let mut difference = Self::default();
+        for (_, bytes) in one.iter().filter(|(id, _)| !other.contains_key(id)) {
+            match Place::of(bytes) {
+                Some(place) => _ = difference.bundles.insert(place, bytes),
+                None => difference.loose.push(bytes),
+            }
+        }
+        difference
+    }
+
+    /// Opens the bundles, and leaves out what the `other` excerpt's versions of them have too.
+    fn without(&self, other: &Self) -> impl Iterator<Item = &'a [u8]> {
+        let bundled = self.bundles.iter().flat_map(|(place, bundle)| {
+            compare(bundle, other.bundles.get(place).copied().unwrap_or_default())
+                .filter_map(EitherOrBoth::just_left)
+        });
+        self.loose.iter().copied().chain(bundled)
     }
 }
 
@@ -99,6 +144,12 @@ impl State {
                     access.catalogue.topology.slots.put(&slot);
                 }
             }
+            Part::Slot(_, record) => access.catalogue.topology.slots.overwrite(&record),
+            Part::Doubts(doubts) => {
+                for (drive, since) in doubts {
+                    access.catalogue.topology.slots.set_whole_doubt(drive, Some(since));
+                }
+            }
             Part::Catalogue(names) => _ = coverage.catalogue.insert(names),
             Part::Bounds(disk, bounds) => _ = access.catalogue.bounds.insert(disk, bounds),
             Part::Floors(disk, floors) => _ = access.catalogue.floors.insert(disk, floors),
@@ -139,6 +190,12 @@ impl State {
             }
             Part::Slots(slots) => {
                 _ = access.catalogue.topology.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id)))
+            }
+            Part::Slot(..) => unreachable!("a slot is forgotten only once no new part has overwritten it"),
+            Part::Doubts(doubts) => {
+                for (drive, _) in doubts {
+                    access.catalogue.topology.slots.set_whole_doubt(drive, None);
+                }
             }
             Part::Catalogue(names) => _ = coverage.catalogue.remove(&names),
             Part::Bounds(disk, _) => _ = access.catalogue.bounds.remove(&disk),

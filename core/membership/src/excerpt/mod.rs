@@ -9,21 +9,28 @@
 //! - every disk that shows through a clone among those.
 //!
 //! An excerpt travels as a set of *parts*, each named by a hash of its bytes. So any node can tell which parts a
-//! gateway lacks, without knowing where the others came from. A large part travels as pieces, which are parts too.
+//! gateway lacks, without knowing where the others came from. A large part travels as pieces, which are parts too. Many
+//! small ones travel as a bundle, and a changed bundle as a patch.
 //!
 //! | Module | What it does |
 //! | --- | --- |
 //! | `part` | Says what each kind of part holds. A table that gateways read needs a place there. |
 //! | `cutter` | Cuts a node's state into parts, and keeps those that no entry has changed. |
+//! | `common`, `names`, `slots` | Keep the cutter's three groups of parts up to date. |
+//! | `bundle` | Encodes bundles and patches. |
 //! | `assembly` | Puts a gateway's state together from them. |
 //! | `questions` | Has the type [`Excerpt`], through which a gateway's code can ask only what an excerpt knows. |
 //! | `check` | Compares an excerpt's answers with the whole state's. |
 
 mod assembly;
+mod bundle;
 mod check;
+mod common;
 mod cutter;
+mod names;
 mod part;
 mod questions;
+mod slots;
 
 use std::sync::Arc;
 
@@ -35,6 +42,7 @@ use serde::{Deserialize, Serialize};
 use crate::State;
 
 pub use self::assembly::Assembly;
+pub use self::bundle::{Place, patch, unpatch};
 pub use self::cutter::{Cut, Cutter};
 pub use self::part::{PartId, Parts};
 pub use self::questions::Excerpt;
@@ -75,6 +83,14 @@ impl State {
     /// The same for `DISK` or `DISK@SNAPSHOT`.
     pub fn covers_export(&self, export: &str) -> bool {
         !self.is_excerpt() || Subject::of_export(export).is_none_or(|it| self.covers(&it))
+    }
+
+    /// True only if both are excerpts, and one was made of the other without touching a subject. It looks at none.
+    pub fn covers_the_same_as(&self, other: &Self) -> bool {
+        self.coverage
+            .as_ref()
+            .zip(other.coverage.as_ref())
+            .is_some_and(|(a, b)| a.subjects.ptr_eq(&b.subjects))
     }
 
     pub fn is_excerpt(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use fastcdc::v2020::{Chunk, FastCDC};
@@ -11,7 +11,7 @@ use paddock_access::{Credentials, HostKeys, NameKeys, RevokedKeys, StateDigests}
 use paddock_catalogue::{Access, Bound, Disk, LayerRecord, LoggedFloors};
 use paddock_state_base::{Feature, Format};
 use paddock_topology::{Drive, EpochRecord, EraStart, GatewayMember, Member, Settings, SlotRecord};
-use paddock_types::{DiskId, GatewayId, NodeId, encoding};
+use paddock_types::{DiskId, DriveId, Epoch, GatewayId, NodeId, SlotId, encoding};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,14 +21,20 @@ use crate::State;
 
 /// A large part travels in pieces, so that no part's size can keep an excerpt from its gateway.
 const PARTS_IN_PIECES: Feature = Feature::since(Format::FIFTH);
+/// Slots travel in [bundles](super::bundle), and apart from the doubts of whole drives.
+pub(super) const BUNDLES: Feature = Feature::since(Format::FIFTH);
 const MAX_PIECE_BYTES: usize = 256 << 10;
-const MEMBERS_PER_PART: usize = 32;
+/// So many of the first bits of a node's id say which part has the doubts of its drives.
+const DOUBT_BITS: u32 = 5;
 /// On average. The names themselves decide where a part ends, so a new disk changes only one.
 const NAMES_PER_PART: u64 = 512;
 const MAX_NAMES_PER_PART: usize = 4096;
 
 /// Encoded parts.
 pub type Parts = BTreeMap<PartId, Bytes>;
+
+/// The same, in any order.
+pub(super) type Encoded = Vec<(PartId, Bytes)>;
 
 /// A hash of a part's bytes. Tenants and other hosts choose some of those, so it must resist collisions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +48,18 @@ impl PartId {
     /// Stands for a set of parts.
     pub fn sum(ids: impl IntoIterator<Item = Self>) -> Self {
         Self(ids.into_iter().fold(0, |sum, id| sum.wrapping_add(id.0)))
+    }
+
+    pub(super) fn first_bits(self) -> u64 {
+        (self.0 >> u64::BITS) as u64
+    }
+
+    pub(super) fn to_bytes(self) -> [u8; 16] {
+        self.0.to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; 16]) -> Self {
+        Self(u128::from_le_bytes(bytes))
     }
 }
 
@@ -67,7 +85,7 @@ pub(super) enum Part {
     },
     Members(Vec<(Member, Vec<DriveRun>)>),
     Name(Named),
-    /// Those of one disk.
+    /// Only before [`BUNDLES`]. Release 0.4.0 sends one for each disk, so two may have the same slot.
     Slots(Vec<SlotRecord>),
     Catalogue(Arc<[Box<str>]>),
     /// Those of one export. A disk gathers such exports for as long as it lives, and most never change again.
@@ -87,6 +105,10 @@ pub(super) enum Part {
     /// Stands for a part that is too large for a message. Its encoding is that of these pieces, in this order.
     Pieces(Vec<PartId>),
     Piece(Bytes),
+    /// It is always in a bundle. The slot's number comes first, so that the order of the bytes is that of the slots.
+    Slot(#[serde(with = "postcard::fixint::be")] u32, SlotRecord),
+    /// Drives of which all seats from before these epochs are unverified.
+    Doubts(Vec<(DriveId, Epoch)>),
 }
 
 /// A node's drives with these numbers, which look the same to a gateway.
@@ -103,7 +125,7 @@ pub(super) struct Named {
 
 impl Part {
     /// The part, or its pieces and their list. The bytes decide where a piece ends, so a small change renews few pieces.
-    pub(super) fn encode(&self, state: &State) -> Vec<(PartId, Bytes)> {
+    pub(super) fn encode(&self, state: &State) -> Encoded {
         let (id, bytes) = self.encode_whole();
         if bytes.len() <= MAX_PIECE_BYTES || !state.has(PARTS_IN_PIECES) {
             return vec![(id, bytes)];
@@ -129,7 +151,18 @@ impl Part {
         encoding::decode(&joined)
     }
 
-    fn encode_whole(&self) -> (PartId, Bytes) {
+    /// A piece must not go into a bundle, since the list of pieces names it by its own id.
+    pub(super) fn is_piece(bytes: &[u8]) -> bool {
+        static EMPTY: LazyLock<Vec<u8>> = LazyLock::new(|| encoding::encode(&Part::Piece(Bytes::new())));
+        bytes.first() == EMPTY.first()
+    }
+
+    /// The slot of an encoded [`Self::Slot`].
+    pub(super) fn slot_in(bytes: &[u8]) -> SlotId {
+        SlotId(u32::from_be_bytes(*bytes[1..].first_chunk().expect("the part is a slot")))
+    }
+
+    pub(super) fn encode_whole(&self) -> (PartId, Bytes) {
         let bytes = encoding::encode(self);
         (PartId::of(&bytes), bytes.into_boxed_slice().into())
     }
@@ -145,21 +178,21 @@ impl Part {
         }
     }
 
-    /// A zone's nodes come and go together, so they share their parts.
-    pub(super) fn members(state: &State) -> Vec<Self> {
-        let mut members = Vec::from_iter(state.members());
-        members.sort_by_key(|&(_, member)| &member.zone);
-        let record = |&(node, member): &(NodeId, &Member)| {
+    pub(super) fn members(state: &State, nodes: &[NodeId]) -> Self {
+        let record = |&node: &NodeId| {
             let drives =
                 Vec::from_iter(state.drives_of(node).map(|(id, drive)| (id.number(), drive.for_gateways())));
             let runs = drives.chunk_by(|(a, earlier), (b, later)| a + 1 == *b && earlier == later);
             let runs = runs.map(|run| (run[0].0..=run[run.len() - 1].0, Arc::new(run[0].1.clone())));
-            (member.for_gateways(), runs.collect())
+            Some((state.member(node)?.for_gateways(), runs.collect()))
         };
-        members
-            .chunks(MEMBERS_PER_PART)
-            .map(|some| Self::Members(some.iter().map(record).collect()))
-            .collect()
+        Self::Members(nodes.iter().filter_map(record).collect())
+    }
+
+    pub(super) fn doubts(state: &State) -> Vec<Self> {
+        let part_of = |drive: DriveId| drive.host().0 >> (u32::BITS - DOUBT_BITS);
+        let all = Vec::from_iter(state.slots.whole_doubts());
+        all.chunk_by(|a, b| part_of(a.0) == part_of(b.0)).map(|some| Self::Doubts(some.to_vec())).collect()
     }
 
     pub(super) fn catalogue(state: &State) -> Vec<Self> {

@@ -4,6 +4,7 @@
 //! names only those that it could not verify.
 
 use imbl::OrdMap;
+use paddock_state_base::changed_keys;
 use paddock_types::{DriveId, Epoch, SlotId};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,21 @@ impl Doubts {
 
     pub(super) fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = DriveId> {
         self.0.changed_since(&earlier.0)
+    }
+
+    /// The slots that are listed in only one of the two, or with another epoch. One may come twice.
+    pub(super) fn listings_changed_since(&self, earlier: &Self) -> Vec<SlotId> {
+        let (none, mut slots) = (OrdMap::new(), Vec::new());
+        for drive in self.changed_since(earlier) {
+            let [then, now] = [earlier, self].map(|it| it.0.get(drive).map_or(&none, |doubt| &doubt.listed));
+            slots.extend(changed_keys(then, now));
+        }
+        slots
+    }
+
+    #[inline]
+    pub(super) fn listed_since(&self, drive: DriveId, slot: SlotId) -> Option<Epoch> {
+        self.0.get(drive)?.listed.get(&slot).copied()
     }
 
     pub(super) fn latest(&self, drive: DriveId) -> Option<Epoch> {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
 use paddock_placement::{Candidate, Placements, PoolId};
+use paddock_state_base::changed_keys;
 use paddock_types::{Digest, DriveId, Epoch, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -111,6 +112,12 @@ impl Members {
     /// True only if nothing has changed since one was cloned from the other. It looks at no record.
     pub fn is_same_as(&self, other: &Self) -> bool {
         self.records.nodes.ptr_eq(&other.records.nodes) && self.records.drives.ptr_eq(&other.records.drives)
+    }
+
+    /// The nodes whose own records or drives differ. One may come many times.
+    pub fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = NodeId> {
+        let drives = self.records.drives.changed_since(&earlier.records.drives);
+        changed_keys(&earlier.records.nodes, &self.records.nodes).chain(drives.map(DriveId::host))
     }
 
     pub fn digest(&self) -> Digest {

@@ -38,6 +38,11 @@ impl StandIns {
         self.by_slot.get(slot).map(|it| it.drive)
     }
 
+    /// Whether [`Self::insert`] has recorded just this.
+    pub(super) fn has(&self, slot: SlotId, Seat { stand_in, standing, since, .. }: Seat) -> bool {
+        self.by_slot.get(slot).copied() == stand_in.map(|drive| StandIn { drive, standing, since })
+    }
+
     /// Each drive that stands in, and the epoch since which it has.
     pub(super) fn drives(&self) -> impl Iterator<Item = (DriveId, Epoch)> {
         self.by_drive.iter().map(|(drive, seats)| (drive, seats.since))

@@ -4,6 +4,7 @@
 //! [`StandIns`] which of the vacant ones have a stand-in. [`AbsentSeats`] overrides one seat of a row, and its move.
 
 mod absences;
+mod excerpt;
 
 use std::array;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use paddock_types::{Digest, DriveId, Epoch, Position, Seats, SlotId};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+pub use self::excerpt::SlotRecord;
 use super::absent_seats::{AbsentSeat, AbsentSeats};
 use super::doubts::Doubts;
 use super::drive_map::DriveMap;
@@ -46,16 +48,6 @@ pub struct Slots {
     /// Their slots are in none of `moves`, `unheld` and `stand_ins`.
     #[serde(default, with = "paddock_types::added::in_format_4")]
     absent: AbsentSeats,
-}
-
-/// All that the table says of one slot's seats, for an excerpt.
-#[derive(Serialize, Deserialize)]
-pub struct SlotRecord {
-    pub id: SlotId,
-    /// As the row has them, each with the epoch since which it has been unverified.
-    seats: Seats<(Seat, Option<Epoch>)>,
-    stand_in: Option<Seat>,
-    moving: Option<Move>,
 }
 
 impl Serialize for Slots {
@@ -212,7 +204,7 @@ impl Slots {
     }
 
     /// The slots with one of these home drives, in order. This visits every slot.
-    pub(crate) fn of_drives(&self, drives: &FxHashSet<DriveId>) -> Vec<SlotId> {
+    pub fn of_drives(&self, drives: &FxHashSet<DriveId>) -> Vec<SlotId> {
         // A bit for each fingerprint rules out most rows, faster than hashing would.
         let mut likely = [0_u64; (u16::MAX as usize + 1) / 64];
         let locate =
@@ -334,37 +326,6 @@ impl Slots {
             }
             self.rows.insert(slot, Row::new(1, seats));
         }
-    }
-
-    pub fn record(&self, id: SlotId) -> Option<SlotRecord> {
-        let seats = self.bare_seats(id)?.map(|seat| (seat, self.unverified_since(id, seat)));
-        Some(SlotRecord { id, seats, stand_in: self.stood_in(id), moving: self.moving(id) })
-    }
-
-    /// Every [record](Self::record) that differs is of one of these slots, or has one of these home drives.
-    pub fn records_changed_since(&self, earlier: &Self) -> (FxHashSet<SlotId>, FxHashSet<DriveId>) {
-        let slots = self
-            .likely_changed_since(earlier)
-            .into_iter()
-            .chain(self.moves.changed_since(&earlier.moves, PartialEq::eq));
-        (slots.collect(), self.doubts.changed_since(&earlier.doubts).collect())
-    }
-
-    /// Like [`Self::acquire`], for a slot of another table.
-    pub fn put(&mut self, &SlotRecord { id, seats, stand_in, moving }: &SlotRecord) {
-        if let Some(row) = self.rows.get_mut(id) {
-            row.users += 1;
-            return;
-        }
-        self.rows.insert(id, Row::new(1, seats.map(|(seat, _)| seat)));
-        for (seat, unverified_since) in seats {
-            self.add_seat(id, seat);
-            if let Some(since) = unverified_since {
-                self.doubts.list(seat.drive, id, since, false);
-            }
-        }
-        self.digest += stand_in.map_or(Digest::EMPTY, |seat| self.stand_ins.insert(id, seat));
-        self.set_move(id, moving);
     }
 
     /// How many disks use the slot.
