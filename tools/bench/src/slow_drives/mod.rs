@@ -137,14 +137,15 @@ impl Drop for SlowDrives {
 
 impl Reading {
     pub(crate) fn since(&self, before: &Self) -> BTreeMap<String, Usage> {
-        let span = self.at - before.at;
+        // A request's whole time is counted when it arrives, so a short span can seem to be overfull.
+        let share = |time: Duration| time.div_duration_f64(self.at - before.at).min(1.0);
         let usage = |(name, now): (&String, &Work)| {
             let then = before.work.get(name).copied().unwrap_or_default();
             let usage = Usage {
                 requests: now.requests - then.requests,
                 bytes: now.bytes - then.bytes,
-                busy: (now.busy - then.busy).div_duration_f64(span),
-                utilisation: (now.service - then.service).div_duration_f64(span),
+                busy: share(now.busy - then.busy),
+                utilisation: share(now.service - then.service),
             };
             (name.clone(), usage)
         };
