@@ -29,4 +29,3 @@ A drive's stages are not one stored enum. Formats 3 and 4 fix the fields `remova
 
 - `drive encrypt --force` and `node replace-drive` give up a running store by the operator's decision, and its old copies with it.
 - A removed drive cannot return once its number has been used again.
-- [A stand-in](bugs/stand-in-discards-the-last-good-copy.md) still discards its old copy by the lists.

@@ -22,6 +22,7 @@ mod job;
 mod lull;
 mod memo;
 mod merger;
+mod owed_offers;
 mod pace;
 mod reclaim;
 mod rejoin;

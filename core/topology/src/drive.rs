@@ -48,6 +48,9 @@ pub struct Drive {
     pub conversion: Option<crate::Conversion>,
     #[serde(default, with = "paddock_types::added")]
     pub contents: Contents,
+    /// The last epoch in which it lost a seat while it was absent, unless it has [offered](crate::OWED_OFFERS) those copies.
+    #[serde(default, with = "paddock_types::added")]
+    pub owes_offers_since: Option<Epoch>,
 }
 
 /// What a node has found out about a drive. The texts are only shown.

@@ -83,7 +83,7 @@ pub use settings::{Recovery, Settings};
 pub use signed_watermarks::{Deposits, SIGNED_WATERMARKS, UnprovenRejoin};
 pub use slot::{Move, MoveKind, Pass, Slot};
 pub use space::SpaceEstimate;
-pub use stand_in::Spares;
+pub use stand_in::{OWED_OFFERS, Spares};
 pub use suspicion::{Suspicion, UNPLANNED_STAND_INS};
 pub use tables::{Members, SlotRecord, Slots};
 pub use targets::drive_for;

@@ -17,6 +17,10 @@ use crate::{MemberState, Move, Reports, Seat, Slot, Standing, Topology, UNPLANNE
 /// A full list of damage may leave out any block, so none of that drive's slots gets a stand-in.
 const FULL_LISTS_BAR_STAND_INS: Feature = Feature::since(Format::FIFTH);
 
+/// A stand-in discards its old copy. So a drive that has lost a seat without being asked for its data stands in nowhere, until
+/// it says that it has offered every such copy.
+pub const OWED_OFFERS: Feature = Feature::since(Format::FIFTH);
+
 /// No move takes a stand-in out of another replica's zone, so a change of zone that would put it there is refused.
 const STAND_INS_KEEP_THEIR_ZONE: Feature = Feature::since(Format::FIFTH);
 
@@ -117,6 +121,7 @@ impl Topology {
     pub(crate) fn may_stand_in(&self, drive: DriveId) -> bool {
         let record = self.expect_drive(drive);
         record.state == MemberState::Up
+            && record.owes_offers_since.is_none()
             && self.is_target(drive)
             && record.rejoin_epoch >= self.forced_at()
             && !self.is_cut_off(drive)

@@ -341,6 +341,7 @@ impl Cluster {
             self.report_epoch();
             let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
             events.extend(self.words_of_empty_stores());
+            events.extend(self.words_of_offers());
             events.extend(if self.fills { self.move_reports() } else { Vec::new() });
             if !events.is_empty() {
                 self.order_all(events);
@@ -361,6 +362,13 @@ impl Cluster {
                 stores.entry(drive).epoch = self.state.epoch();
             }
         }
+    }
+
+    fn words_of_offers(&self) -> impl Iterator<Item = Event> {
+        let present = self.state.drives().filter(|(_, it)| it.state.is_present());
+        present.filter_map(|(drive, it)| {
+            Some(Event::Offered { drive, rejoin_epoch: it.rejoin_epoch, since: it.owes_offers_since? })
+        })
     }
 
     pub fn words_of_empty_stores(&self) -> Vec<Event> {

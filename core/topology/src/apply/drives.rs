@@ -116,6 +116,7 @@ impl Change<'_> {
             unproven_rejoins: Vec::new(),
             conversion: None,
             contents: Contents::default(),
+            owes_offers_since: None,
         };
         self.state.members.insert_drive(drive, record);
     }

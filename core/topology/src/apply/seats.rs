@@ -7,7 +7,7 @@ use paddock_state_base::{Outcome, require};
 use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
 
 use super::Change;
-use crate::{DriveArrival, SIGNED_WATERMARKS, SeatChange, Standing, Verdict};
+use crate::{DriveArrival, OWED_OFFERS, SIGNED_WATERMARKS, SeatChange, Standing, Verdict};
 
 impl Change<'_> {
     pub fn revert_seen(&mut self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
@@ -136,7 +136,39 @@ impl Change<'_> {
         self.change_seat(slot, seat, change);
     }
 
+    /// Notes the drives that are about to be left with an old copy, and that were not there for the move to ask.
+    fn note_unasked(&mut self, slot: SlotId, seat: usize, change: SeatChange) {
+        let successor = match change {
+            SeatChange::Filled(drive, _) | SeatChange::Taken(drive, _) => Some(drive),
+            SeatChange::Vacated(_) | SeatChange::StoodIn(..) => None,
+            _ => return,
+        };
+        let Some(seat) =
+            self.state.slot(slot).filter(|_| self.state.has(OWED_OFFERS)).map(|it| it.seats[seat])
+        else {
+            return;
+        };
+        let was_asked =
+            seat.is_at_home() && seat.standing == Standing::Verified && self.state.is_present(seat.drive);
+        let home = Some(seat.drive).filter(|&it| successor.is_some_and(|new| new != it) && !was_asked);
+        let stand_in = seat.stand_in.filter(|&it| self.state.has_left_since(it, seat.since));
+        for drive in home.into_iter().chain(stand_in) {
+            if self.state.drive(drive).is_some_and(|it| it.owes_offers_since != Some(self.epoch)) {
+                self.state.members.update_drive(drive, |it| it.owes_offers_since = Some(self.epoch));
+            }
+        }
+    }
+
+    pub fn offered(&mut self, drive: DriveId, rejoin_epoch: Epoch, since: Epoch) -> Outcome {
+        require(self.current_drive(drive, rejoin_epoch)?.owes_offers_since == Some(since))?;
+        // The drive may have lost further seats in this very entry.
+        require(since < self.epoch)?;
+        self.state.members.update_drive(drive, |it| it.owes_offers_since = None);
+        Ok(())
+    }
+
     pub(super) fn change_seat(&mut self, slot: SlotId, seat: usize, change: SeatChange) {
+        self.note_unasked(slot, seat, change);
         self.state.slots.change(slot, seat, change, self.epoch);
         if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
             self.state.zone_conflicts.remove(&slot);

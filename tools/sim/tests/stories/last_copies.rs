@@ -636,6 +636,35 @@ fn the_last_good_copy_outlasts_its_node_s_grace() {
 }
 
 #[test]
+fn a_drive_that_returns_with_the_last_good_copy_of_unlisted_damage_stands_in_only_once_it_has_offered_that() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4).zones(4).grace(minutes(1)));
+    cluster.settle();
+    let [sound, ..] = cluster.replicas(block);
+    cluster.stop(sound, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.state().has_no_seat(cluster.drive(sound)));
+    cluster.command(Command::PauseRecovery(true));
+    let holders = cluster.replicas(block);
+    for holder in holders {
+        cluster.stop(holder, Ending::Kill);
+        cluster.start(holder);
+        cluster.stop(holder, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(holder, block);
+        cluster.start(holder);
+    }
+    cluster.stop(holders[0], Ending::Goodbye);
+
+    cluster.start(sound);
+    cluster.run_for(MOMENT * 10);
+
+    cluster.start(holders[0]);
+    cluster.command(Command::PauseRecovery(false));
+    assert_eq!(cluster.copy_on(sound, block), Some("monday"));
+    cluster.settle();
+    cluster.wait_until(|cluster| cluster.drive_record(sound).owes_offers_since.is_none());
+    _ = guest;
+}
+
+#[test]
 fn the_last_good_copy_outlasts_its_node_s_grace_beside_a_replica_that_missed_the_write() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     cluster.settle();
