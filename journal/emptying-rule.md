@@ -19,7 +19,7 @@ Only the replica's own deletion of an old copy was sound, since it first offers 
 
 `Drive::contents` is `Wanted`, `Emptied` or `Abandoned`. `core/catalogue/src/giving_up.rs` answers every question about it, for `apply`, the balancer, the API, the daemon and the simulator.
 
-An absent store still depends on the lists, so its removal is no longer a bar: the store may rejoin, offer its copies, and retire again. It needs no table of its own, since a removed drive's record keeps its store's id until the number is used again, and numbers of removed drives are used last.
+An absent store still depends on the lists, so its removal is no longer a bar: the store may rejoin, offer its copies, and retire again. It needs no table of its own, since a removed drive's record keeps its store's id until the number is used again, which [takes force](bugs/removed-drive-s-number-is-used-again.md).
 
 A drive's stages are not one stored enum. Formats 3 and 4 fix the fields `removal` and `conversion`, and a second copy of those would have to be kept equal. The two missing stages became variants of the enums that exist: `Trouble::Erasing` and `Conversion::Refilling`.
 
@@ -28,4 +28,3 @@ A drive's stages are not one stored enum. Formats 3 and 4 fix the fields `remova
 ## What remains
 
 - `drive encrypt --force` and `node replace-drive` give up a running store by the operator's decision, and its old copies with it.
-- A removed drive cannot return once its number has been used again.

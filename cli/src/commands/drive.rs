@@ -138,6 +138,15 @@ impl Command {
                 })
             }
             Self::Remove { old, moves } => {
+                if old.force
+                    && let Ok((node, number)) = parse_name(&old.drive)
+                    && client
+                        .nodes()?
+                        .iter()
+                        .any(|it| it.name == node && it.kept_drive_numbers.contains(&number))
+                {
+                    return give_up_removed(context, client, &old, &moves, (&node, number));
+                }
                 let drive = find(client, &old.drive)?;
                 moves.make(context, client, &client.preview_drive_removal(&drive)?, |amount| {
                     old.confirm(&drive, amount)?;
@@ -165,6 +174,26 @@ impl Command {
             Self::Replace { old, new, moves } => replace(context, client, old, new, &moves),
         }
     }
+}
+
+/// Frees the number of a drive that was removed while it was absent.
+fn give_up_removed(
+    context: &Context,
+    client: &Client,
+    old: &Old,
+    moves: &Moves,
+    (node, number): (&str, u16),
+) -> Outcome {
+    let (name, result) = (&old.drive, json!({ "name": old.drive, "applied": !moves.preview }));
+    if moves.preview {
+        context.show(&result, format!("that would only free the number of {name}; nothing was changed"));
+        return Ok(());
+    }
+    old.confirmation
+        .ask(format!("{name} is removed, and after this can never return to repair a block."), name)?;
+    client.give_up_drive(node, number)?;
+    context.show(&result, format!("gave up {name}"));
+    Ok(())
 }
 
 fn encrypt(context: &Context, client: &Client, name: &str, force: bool, wait: bool) -> Outcome {

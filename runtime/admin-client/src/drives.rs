@@ -62,6 +62,14 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("{}?force={force}", path_of(drive))))
     }
 
+    /// Frees the number of a drive that was removed while it was absent. That drive can then never return.
+    pub fn give_up_drive(&self, node: &str, number: u16) -> Result<()> {
+        self.send(&Request::new(
+            Method::DELETE,
+            format!("/nodes/{}/drives/{number}?force=true", escaped(node)),
+        ))
+    }
+
     /// With `force`, its data is not moved off first.
     pub fn encrypt_drive(&self, drive: &Drive, force: bool) -> Result<()> {
         self.send(&Request::new(Method::POST, format!("{}/encryption?force={force}", path_of(drive))))

@@ -39,6 +39,9 @@ super::json! {
         pub maintenance_reservation_left_seconds: Option<u64>,
         /// Tells that reservation from the node's earlier and later ones. A renewal keeps it.
         pub maintenance_reservation_id: Option<u64>,
+        /// The numbers of its removed drives that may still return with a last good copy. No new drive gets these.
+        #[serde(default)]
+        pub kept_drive_numbers: Vec<u16>,
     }
 
     #[derive(Copy)]

@@ -26,6 +26,8 @@ pub(crate) struct LocalDrive {
     is_for_service: bool,
     /// The node's drives, as the cluster knows them.
     joined: Vec<Drive>,
+    /// The numbers of its removed drives that may return.
+    kept: Vec<u16>,
 }
 
 impl LocalDrive {
@@ -50,7 +52,13 @@ impl LocalDrive {
         }
         let offer = Offer::check(new.path.as_ref(), new.capacity_bytes, may_erase).map_err(drive_problem)?;
         let joined = client.drives()?.into_iter().filter(|drive| drive.node == node).collect();
-        Ok(Some(Self { file: file.into(), offer, is_for_service, joined }))
+        let kept = client
+            .nodes()?
+            .into_iter()
+            .filter(|it| it.name == node)
+            .flat_map(|it| it.kept_drive_numbers)
+            .collect();
+        Ok(Some(Self { file: file.into(), offer, is_for_service, joined, kept }))
     }
 
     pub(crate) fn capacity_bytes(&self) -> u64 {
@@ -71,7 +79,9 @@ impl LocalDrive {
         let used = Vec::from_iter(listed.chain(self.joined.iter().map(|drive| drive.number)));
         let next = used.iter().max().map_or(1, |highest| highest + 1);
         let mut numbers = (next..=DriveConfig::MAX_NUMBER).chain(1..next);
-        numbers.find(|number| !used.contains(number)).ok_or_else(|| drive_problem(DriveError::NoNumber))
+        numbers
+            .find(|number| !used.contains(number) && !self.kept.contains(number))
+            .ok_or_else(|| drive_problem(DriveError::NoNumber))
     }
 
     /// Call this before [`Self::hand_over`], which erases the device. `given_up` is a drive that needs no check.

@@ -139,7 +139,8 @@ pub(super) async fn remove(
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
     let make = |view: &View| {
-        let drive = find_drive(view, &name, number)?;
+        let kept = Some(find_node(view, &name)?.drive(number)).filter(|&it| force && view.may_return(it));
+        let drive = kept.map_or_else(|| find_drive(view, &name, number), Ok)?;
         if !force {
             view.check_loss_of_drive(drive)?;
         }

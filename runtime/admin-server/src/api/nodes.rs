@@ -211,6 +211,10 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
             .view
             .drives_of(node)
             .any(|(drive, _)| report.view.backs_damaged_copies(drive)),
+        kept_drive_numbers: (report.view.drives_of(node))
+            .filter(|&(id, drive)| drive.is_removed() && report.view.may_return(id))
+            .map(|(id, _)| id.number())
+            .collect(),
         has_zone_conflicts: report.view.has_zone_conflicts(node),
         used_bytes: sum(|store| store.used_bytes),
         capacity_bytes: sum(|store| store.capacity_bytes),

@@ -62,7 +62,11 @@ pub enum DriveError {
          next:  mount {name} or put it back; if it is gone for good, paddock drive replace --force"
     )]
     MayBeNeeded { name: String, path: PathBuf, cause: &'static str },
-    #[error("a node can have at most {} drives", DriveId::MAX_NUMBER)]
+    #[error(
+        "a node can have at most {} drives, and one that was removed while it was absent still counts\n  \
+         next:  if such a drive is gone for good, paddock drive remove NAME --force",
+        DriveId::MAX_NUMBER
+    )]
     NoNumber,
     #[error("{name} is configured now, but does not open: {problem}")]
     DoesNotOpen { name: String, problem: String },
@@ -86,11 +90,13 @@ enum Found {
 }
 
 /// The numbers that a new drive of the node may get. Those of removed drives come last, so that a name seldom means two drives.
+/// A store that may return keeps its number, since it may have the last good copy of a block.
 fn unused_drive_numbers(view: &View, node: NodeId) -> Vec<NonZeroU16> {
     let record = |number: &NonZeroU16| view.drive(node.drive(number.get()));
     let all = (1..=DriveId::MAX_NUMBER).filter_map(NonZeroU16::new);
+    let free = all.filter(|number| !view.may_return(node.drive(number.get())));
     let mut unused =
-        Vec::from_iter(all.filter(|number| record(number).is_none_or(|drive| drive.is_removed())));
+        Vec::from_iter(free.filter(|number| record(number).is_none_or(|drive| drive.is_removed())));
     unused.sort_by_key(|number| record(number).is_some());
     unused
 }

@@ -68,6 +68,31 @@ fn drives_are_added_removed_and_replaced_with_no_restart_and_stay_so_after_one()
 }
 
 #[test]
+fn a_drive_that_was_removed_while_it_was_absent_keeps_its_number_until_it_is_given_up() {
+    let rig = hosts(3, false);
+    let last = *rig.numbers_of("n2").last().unwrap();
+    let (name, file) = (format!("n2/{last}"), rig.dir().join("n2/node.toml"));
+    let add = |folder| {
+        rig.run(&format!(
+            "drive add n2 {} --capacity 256M --erase --file {}",
+            rig.new_folder(folder),
+            file.display()
+        ));
+        *rig.numbers_of("n2").last().unwrap()
+    };
+    rig.fail_drive(&name, Some(Fault::Errors)).unwrap();
+    until("it has left", || rig.drive(&name).state != NodeState::Up);
+    rig.run(&format!("drive remove {name} --yes --wait"));
+    until("its node has let it go", || rig.log_of("n2").contains("is removed, and can be pulled"));
+
+    assert_eq!(add("new"), last + 1);
+
+    assert_eq!(rig.member("n2").kept_drive_numbers, [last]);
+    rig.run(&format!("drive remove {name} --yes --force"));
+    assert!(rig.member("n2").kept_drive_numbers.is_empty());
+}
+
+#[test]
 fn the_next_command_knows_a_drive_that_was_just_added() {
     let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..crate::rig::options() });
     for number in 2..=6 {
