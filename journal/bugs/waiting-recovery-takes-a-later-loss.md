@@ -15,7 +15,9 @@ The order ends, with no outcome, when a drive of the disk or of its bases rejoin
 Those are the events after which a drive gets marks for writes that it has missed, or a read stops waiting for a copy.
 
 Ending the order at newly listed damage would not do. Lists are short, so the recovery's own progress brings new blocks onto them. Ending it at every epoch would starve it beside any rebuild.
-A block that rots on all its drives while the search runs can still be taken, if a move puts its mark on a new drive meanwhile.
+
+At first a block that rotted on all its drives while the search ran could still be taken, if a move put its mark on a new drive meanwhile. So the order also ends when a fill of one of those slots is handed over.
+That does not starve it as every epoch would: a rebuild fills each of the disk's slots once.
 
 ## Cost
 
@@ -23,4 +25,4 @@ The operator must repeat the command after such an event.
 
 ## Test
 
-`a_recovery_that_waits_gives_up_no_block_that_is_lost_after_the_command`, `a_recovery_gives_up_no_copy_on_a_node_that_runs_out_of_grace_after_the_command`
+`a_recovery_that_waits_gives_up_no_block_that_rots_everywhere_while_its_slot_moves`, `a_recovery_that_waits_gives_up_no_block_that_is_lost_after_the_command`, `a_recovery_gives_up_no_copy_on_a_node_that_runs_out_of_grace_after_the_command`

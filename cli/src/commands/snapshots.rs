@@ -222,7 +222,7 @@ fn recover(
     drop(waiting);
     let outcome = disk.recovered.ok_or_else(|| {
         Problem::new(Kind::Conflict, "withdrawn", format!("the recovery of {name} has ended early, and may have changed some blocks"))
-            .because("one of its drives has rejoined or been given up, or it was rolled back or replaced, so other blocks may be lost now")
+            .because("one of its drives has rejoined or been given up, some of its data has moved, or it was rolled back or replaced, so other blocks may be lost now")
             .next("paddock status; then repeat the command if you still need it")
     })?;
     let text = match (outcome.restored_blocks, outcome.zeroed_blocks) {

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use paddock_state_base::{Feature, Format, Outcome, require};
-use paddock_types::{DiskId, DriveId, Generation, Position};
+use paddock_topology::Slot;
+use paddock_types::{DiskId, DriveId, Generation, Position, SlotId};
 
 use super::Change;
 use crate::{Disk, DiskRecovery, Recovered};
@@ -36,15 +37,18 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Ends the orders of the disks that read from any of these drives, which have rejoined or been given up.
-    pub fn end_recoveries_on(&mut self, drives: &BTreeSet<DriveId>) {
+    /// Ends the orders of the disks that read from any of these drives, which have rejoined or been given up, or from a
+    /// slot that has been `filled`. A drive may then have marks for blocks that were lost after the order.
+    pub fn end_recoveries_on(&mut self, drives: &BTreeSet<DriveId>, mut filled: Vec<SlotId>) {
+        filled.sort_unstable();
+        let has_changed = |id: SlotId| {
+            let has_drive =
+                |slot: Slot| slot.homes().into_iter().chain(slot.stand_in()).any(|it| drives.contains(&it));
+            filled.binary_search(&id).is_ok() || self.state.slot(id).is_some_and(has_drive)
+        };
         let is_concerned = |disk: &&Disk| {
             let owners = self.state.chain(disk.top).filter_map(|layer| self.state.disk_of_layer(layer));
-            let mut slots = owners.flat_map(Disk::slots).filter_map(|slot| self.state.slot(slot));
-            disk.history.pending_recovery().is_some()
-                && slots.any(|slot| {
-                    slot.homes().into_iter().chain(slot.stand_in()).any(|it| drives.contains(&it))
-                })
+            disk.history.pending_recovery().is_some() && owners.flat_map(Disk::slots).any(has_changed)
         };
         let busy = self.state.disks.with_jobs().filter_map(|id| self.state.disk(id));
         for id in Vec::from_iter(busy.filter(is_concerned).map(|disk| disk.id)) {

@@ -51,6 +51,8 @@ pub struct Scratch {
     pub changed_hosts: Vec<HostChange>,
     /// The drives that have rejoined, gone `Out`, or had a part in an accepted loss. The caller takes them after the entry.
     pub changed_drives: BTreeSet<DriveId>,
+    /// The slots in which a fill has been handed over. The caller takes them after the entry.
+    pub filled_slots: Vec<SlotId>,
     move_index: OnceCell<MoveIndex>,
     moves_passed_over: Cell<usize>,
     holds_handovers: bool,

@@ -112,6 +112,7 @@ impl Change<'_> {
             Handover::SecondPass(second) => self.open_move(slot, second),
             Handover::Seat(change) => {
                 self.state.slots.set_move(slot, None);
+                self.scratch.filled_slots.extend(moving.incoming().map(|_| slot));
                 self.change_seat(slot, moving.seat, change);
                 self.open_home_fill(slot);
             }

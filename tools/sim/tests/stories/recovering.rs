@@ -7,7 +7,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::damage::{corrupt, corrupt_everywhere, lost_blocks, try_read};
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
 const ONE_RESTORED: Recovered = Recovered { restored: 1, zeroed: 0, left: 0 };
 
@@ -216,6 +216,32 @@ fn a_recovery_that_waits_gives_up_no_block_that_is_lost_after_the_command() {
     cluster.run_for(minutes(1));
     assert_eq!(cluster.disk(block).history.pending_recovery(), None);
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_recovery_that_waits_gives_up_no_block_that_rots_everywhere_while_its_slot_moves() {
+    for is_handed_over in [true, false] {
+        let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
+        cluster.write(guest, block.plus(1), "later");
+        cluster.settle();
+        let search = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+        cluster.command(Command::Recover { disk: block.disk });
+        cluster.wait_until(|cluster| cluster.has_intercepted(search));
+        for node in cluster.replicas(block) {
+            cluster.corrupt_block_unnoticed(node, block);
+        }
+        let moving = begin_move(&mut cluster, block);
+        moving.await_fill(&mut cluster);
+        if is_handed_over {
+            cluster.release(moving.handover);
+            cluster.wait_until(|cluster| cluster.replicas(block).contains(&moving.incoming_replica));
+        }
+
+        cluster.lose(search);
+
+        cluster.run_for(minutes(1));
+        assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged), "{is_handed_over}");
+    }
 }
 
 #[test]
