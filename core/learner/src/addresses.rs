@@ -70,6 +70,15 @@ pub fn serves_anchor(state: &State, node: NodeId, address: &str, anchor: Anchor)
     !is_misplaced(state, node, address) && has_anchor(state, anchor)
 }
 
+/// Whether a node may serve a client that lists its address, and has last believed a history with `anchor`.
+///
+/// A node that has come to that address in a change which the client has not seen may be a copy, at an address that the
+/// original has left. The client then asks the voters that it remembers, and so learns of any change in its own history.
+pub fn serves_as_contact(state: &State, node: NodeId, anchor: Anchor) -> bool {
+    let placed_after = state.member(node).map_or(Position(0), |it| it.placed_after);
+    placed_after == Position(0) || (placed_after <= anchor.position && has_anchor(state, anchor))
+}
+
 /// Such a node is a copy, or has moved without that being recorded yet. Its log names the hosts that it has left.
 fn is_misplaced(state: &State, node: NodeId, address: &str) -> bool {
     state.member(node).is_some_and(|member| member.address != address)

@@ -49,7 +49,7 @@ mod quorum_status;
 mod registration;
 mod vetting;
 
-pub use addresses::{Rebuff, anchor_of, serves_anchor, whereabouts};
+pub use addresses::{Rebuff, anchor_of, serves_anchor, serves_as_contact, whereabouts};
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use drives::{Condition, Diagnosis, DriveStatus, RejoinRequest};

@@ -62,6 +62,9 @@ pub struct Member {
     pub suspicion: Suspicion,
     #[serde(default, with = "paddock_types::added::in_format_4")]
     pub pool: PoolId,
+    /// The cluster's last change of an address, as of when this node got its own.
+    #[serde(default, with = "paddock_types::added")]
+    pub placed_after: Position,
 }
 
 /// What placement needs to know of a node's drives.

@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
+use paddock_admin_types::{ANCHOR_HEADER, KNOWN_ANCHOR_HEADER};
 use paddock_contacts::{Anchor, Learned};
 
 pub(crate) struct Contacts {
@@ -57,9 +58,14 @@ impl Contacts {
         locked(&self.history).last_named.clone()
     }
 
-    /// What a request to this address must show. A configured node needs nothing, since it chooses the history.
-    pub(crate) fn anchor_for(&self, address: &str) -> Option<Anchor> {
-        (!self.is_configured(address)).then(|| locked(&self.history).anchor)
+    /// The header that a request to this address must have. A configured node chooses the history, unless it is new at an
+    /// address that the remembered history may have left.
+    pub(crate) fn anchor_for(&self, address: &str) -> Option<(&'static str, Anchor)> {
+        let history = locked(&self.history);
+        if !self.is_configured(address) {
+            return Some((ANCHOR_HEADER, history.anchor));
+        }
+        (!history.voters.addresses.is_empty()).then_some((KNOWN_ANCHOR_HEADER, history.voters.anchor))
     }
 
     /// Call this with the anchor of every response. Among configured nodes, one that has moved counts least.

@@ -351,8 +351,8 @@ impl Transport {
             let key = format!("{:032x}", request.idempotency_key);
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, key).header(SEEN_HEADER, seen);
         }
-        if let Some(anchor) = self.witnesses.anchor_for(address) {
-            builder = builder.header(ANCHOR_HEADER, anchor.to_string());
+        if let Some((header, anchor)) = self.witnesses.anchor_for(address) {
+            builder = builder.header(header, anchor.to_string());
         }
         let (caller, method) = (self.credential.identity(), request.method.as_str());
         let signed = SignedRequest { caller, method, path: &path, body: &request.body };

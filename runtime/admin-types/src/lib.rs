@@ -79,6 +79,9 @@ pub const NODES_HEADER: &str = "paddock-nodes";
 /// A header on every response, which names the node's history. A client sends it to each node that is not in its
 /// configuration, and a node of another history refuses the request with [`OTHER_HISTORY`].
 pub const ANCHOR_HEADER: &str = "paddock-anchor";
+/// The anchor that a client remembers, in a request to a node of its configuration. A node that has come to its address
+/// since refuses the request.
+pub const KNOWN_ANCHOR_HEADER: &str = "paddock-known-anchor";
 pub const OTHER_HISTORY: &str = "other_history";
 /// The most disks that one request may create.
 pub const MAX_DISKS_PER_BATCH: usize = 1000;

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_types::{Status, VoterState};
 use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
 use paddock_membership::Format;
 use rustix::process::{Signal, kill_process};
 
@@ -143,11 +142,11 @@ fn an_admin_does_not_turn_to_a_copy_at_a_contact_that_the_cluster_has_left() {
     }
     force(&mut copy, &["n1", "n3"]);
 
-    let said = site.command("disk list").output().unwrap().stdout;
+    let said = site.refusal("", "disk list");
 
-    expect_failure("the copy has answered", || {
-        assert!(!String::from_utf8_lossy(&said).contains("forced"), "the copy has answered");
-    });
+    assert!(said.contains("may be a copy"), "{said}");
+    fs::remove_file(site.path("n1/admin.nodes")).unwrap();
+    assert!(site.run("disk list").contains("forced"));
 }
 
 /// The nodes restart in between, and so are without a quorum when they first hear the copy.

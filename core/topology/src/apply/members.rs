@@ -3,14 +3,17 @@
 
 use std::time::Duration;
 
-use paddock_state_base::{Outcome, Refusal, check_name, require};
-use paddock_types::{DriveId, Epoch, GatewayId, NodeId, SEATS};
+use paddock_state_base::{Feature, Format, Outcome, Refusal, check_name, require};
+use paddock_types::{DriveId, Epoch, GatewayId, NodeId, Position, SEATS};
 
 use super::{Change, HostChange};
 use crate::{
     Absence, Arrival, Departure, Drive, DriveArrival, EMPTIED_STORES, Elapsed, HeartbeatId, Intent, Member,
     MemberState, NAMED_ADDRESSES, Reach, Session, Stock, Suspicion, VoterBoot, Watermarks,
 };
+
+/// A node's record says after which change of an address it got its own.
+const DATED_ADDRESSES: Feature = Feature::since(Format::FIFTH);
 
 impl Change<'_> {
     /// `rescuers` are the listed drives that may bring a removed node back. `may_forget` says whether a new host may take
@@ -107,6 +110,7 @@ impl Change<'_> {
             heartbeat: None,
             suspicion: Suspicion::Clear,
             pool,
+            placed_after: self.placed_after(),
         };
         self.credentials.record(&subject_of(&member), arrival.serial);
         self.state.members.insert(node, member);
@@ -130,7 +134,11 @@ impl Change<'_> {
                 }
             }
         }
+        let placed_after = self.placed_after();
         self.state.members.update(node, |member| {
+            if member.address != arrival.address {
+                member.placed_after = placed_after;
+            }
             (member.state, member.absence) = (MemberState::Up, None);
             (member.is_given_up, member.suspicion) = (false, Suspicion::Clear);
             member.rejoin_epoch = self.epoch;
@@ -176,12 +184,17 @@ impl Change<'_> {
 
     pub fn change_address(&mut self, node: NodeId, rejoin_epoch: Epoch, address: &str) -> Outcome {
         require(self.current(node, rejoin_epoch)?.address != address)?;
-        self.state.members.update(node, |member| address.clone_into(&mut member.address));
         if self.state.has(NAMED_ADDRESSES) {
             self.state.last_change_of_address = self.state.position;
         }
+        let placed_after = self.placed_after();
+        self.state.members.update(node, |it| (it.address, it.placed_after) = (address.into(), placed_after));
         self.cause(node, "changed address");
         Ok(())
+    }
+
+    fn placed_after(&self) -> Position {
+        if self.state.has(DATED_ADDRESSES) { self.state.last_change_of_address } else { Position(0) }
     }
 
     pub fn leave(

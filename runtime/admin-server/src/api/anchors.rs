@@ -4,8 +4,8 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use paddock_admin_types::{ANCHOR_HEADER, Kind, NODES_HEADER, OTHER_HISTORY, Problem};
-use paddock_consensus::{Anchor, anchor_of, serves_anchor};
+use paddock_admin_types::{ANCHOR_HEADER, KNOWN_ANCHOR_HEADER, Kind, NODES_HEADER, OTHER_HISTORY, Problem};
+use paddock_consensus::{Anchor, anchor_of, serves_anchor, serves_as_contact};
 use paddock_daemon::Handle;
 use paddock_types::NodeId;
 
@@ -20,14 +20,11 @@ pub(super) async fn guard(
 ) -> Result<impl IntoResponse, ApiError> {
     let (name, address) = (handle.name(), handle.address().expect("only a node has the API").to_string());
     let node = NodeId::of(name);
-    if let Some(shown) = request.headers().get(ANCHOR_HEADER) {
-        let anchor = shown.to_str().ok().and_then(|it| it.parse().ok()).ok_or_else(|| {
-            Problem::new(Kind::Invalid, "bad_request", "the header Paddock-Anchor is malformed")
-                .next("send it as an earlier answer had it")
-        })?;
-        if !serves_anchor(&handle.view(), node, &address, anchor) {
-            return Err(other_history(name).into());
-        }
+    if shown(&request, ANCHOR_HEADER)?.is_some_and(|it| !serves_anchor(&handle.view(), node, &address, it)) {
+        return Err(other_history(name).into());
+    }
+    if shown(&request, KNOWN_ANCHOR_HEADER)?.is_some_and(|it| !serves_as_contact(&handle.view(), node, it)) {
+        return Err(newly_placed(name).into());
     }
 
     let mut response: Response = next.run(request).await;
@@ -42,6 +39,20 @@ pub(super) async fn guard(
         }
     }
     Ok(([(NODES_HEADER, voters.join(" ")), (ANCHOR_HEADER, anchor.to_string())], response))
+}
+
+fn shown(request: &Request, header: &str) -> Result<Option<Anchor>, Problem> {
+    let Some(value) = request.headers().get(header) else { return Ok(None) };
+    value.to_str().ok().and_then(|it| it.parse().ok()).map(Some).ok_or_else(|| {
+        Problem::new(Kind::Invalid, "bad_request", format!("the header {header} is malformed"))
+            .next("send it as an earlier answer had it")
+    })
+}
+
+fn newly_placed(name: &str) -> Problem {
+    Problem::new(Kind::Unreachable, "newly_placed", format!("{name} may be a copy"))
+        .because("it has come to this address since this client last heard its cluster")
+        .next("take the address out of admin.toml; if it is of the cluster that you mean, delete the file under `remember`")
 }
 
 fn other_history(name: &str) -> Problem {
