@@ -16,7 +16,7 @@ Those are the events after which a drive gets marks for writes that it has misse
 
 Ending the order at newly listed damage would not do. Lists are short, so the recovery's own progress brings new blocks onto them. Ending it at every epoch would starve it beside any rebuild.
 
-At first a block that rotted on all its drives while the search ran could still be taken, if a move put its mark on a new drive meanwhile. So the order also ends when a fill of one of those slots is handed over.
+At first a block that rotted on all its drives while the search ran could still be taken, if a move put its mark on a new drive meanwhile. So the order also ends when a fill of one of those slots is handed over. The story showed that reads see the mark before that, so the recovery also overwrites nothing in a slot while it is being filled.
 That does not starve it as every epoch would: a rebuild fills each of the disk's slots once.
 
 ## Cost

@@ -44,6 +44,11 @@ impl Recovery {
         // The disk must become idle for a seal, whose new generation lets the work go on.
         while self.running < MAX_RUNNING_STEPS && (disk.unclean || !disk.history.needs_seal()) {
             let step = self.steps.pop().or_else(|| self.next_search(disk))?;
+            // The fill may have marked a block that has rotted only since the order, which its handover will end.
+            if step.damaged.is_some() && is_being_filled(cx, disk, step.index) {
+                self.steps.push(step);
+                return Some(cx.now + cx.tuning.repropose);
+            }
             let (range, purpose) =
                 step.damaged.map_or((BlockRange::OBJECT, Purpose::Versions), |it| (it, Purpose::Recover));
             let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
@@ -96,4 +101,10 @@ impl Recovery {
         self.next.0 += 1;
         Some(Step { asked_at: self.asked_at, generation: disk.generation, index, damaged: None })
     }
+}
+
+/// Whether a drive is being filled with this object, in any layer that the disk reads.
+fn is_being_filled(cx: &Context, disk: &Disk, index: ObjectIndex) -> bool {
+    let owners = cx.view.chain(disk.top).filter_map(|layer| cx.view.disk_of_layer(layer));
+    owners.filter_map(|it| cx.view.slot(it.slot_of(index))).any(|it| it.incoming().is_some())
 }
