@@ -165,6 +165,7 @@ In 0.5.0, V3 is stronger: [a stale epoch is served for at most a lease](pledges.
 - A virtual node [must name its zone](bugs/three-copies-on-one-host.md#refusals-in-place-of-warnings), and a host that has a node gets no second zone. The nodes of one host change their zone together.
 - A token [restores a saved VM](bugs/any-used-token-let-a-saved-guest-in.md#every-state-must-fit) only if no hypervisor but its first has written with it, and that one has quit in good order.
 - A gateway in a virtual machine that was paused for two seconds [waits for the grantors](bugs/reverted-gateway-loses-writes.md#the-clock-and-the-guests), and one that was reverted admits no client until an operator acts.
+- A keeper without systemd [lets no migrating disk go on](keeper.md#a-keeper-that-is-killed), except in a cluster of `paddock dev`.
 - Two pools may no longer reboot at once if each [shares a host with a third](bugs/wave-ignores-its-hosts-other-nodes.md).
 - `--group-by` gives [one moment only to the disks of one project](bugs/group-by-joins-projects.md).
 

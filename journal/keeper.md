@@ -45,7 +45,7 @@ descriptor store need hold only the link, and a new keeper finds everything in i
 A socket unit starts the keeper, and it ends after ten idle seconds. Hosts that never migrate so run none, and an upgrade needs no restart of it.
 
 Without systemd nothing holds the link, so killing keeper and gateway gave a guest wrong memory. Such a keeper now confirms no link, and the disk pauses as it does without a keeper.
-`--without-systemd` takes the old risk, and `paddock dev up` passes it. Leaving the socket in flight in one of QEMU's own was rejected: it would stay open, but with nobody to answer, QEMU would hang at its next message.
+`--without-systemd` took the old risk for anybody who asked. It now counts only for a keeper that `paddock dev` has started, whose clusters have that option on record, and whose disks would otherwise pause in every migration. Leaving the socket in flight in one of QEMU's own was rejected: it would stay open, but with nobody to answer, QEMU would hang at its next message.
 
 ## Random trials
 

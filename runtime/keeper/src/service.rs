@@ -65,7 +65,7 @@ pub fn run(path: &Path, may_be_alone: bool) -> Result<(), StartError> {
     if !confirms {
         tracing::warn!(
             "systemd does not hold this keeper's files, so disks on vhost-user-blk pause while their VMs migrate; \
-             run it as a unit with NotifyAccess=main and FileDescriptorStoreMax, or see `paddock gateway keep --help`"
+             run it as a unit with NotifyAccess=main and FileDescriptorStoreMax"
         );
     }
     let is_stopping = Arc::new(AtomicBool::new(false));

@@ -31,3 +31,6 @@ pub use manifest::{Drive, Gateway, Manifest, Node, Process};
 pub use paddock_device::Fault;
 pub use partition::{Partition, PartitionError};
 pub use provision::{Options, parse_drives};
+
+/// Is set for each process of a development cluster.
+pub const TRIAL_VARIABLE: &str = "PADDOCK_DEV_PROCESS";

@@ -79,7 +79,7 @@ impl Run {
         let open_log = || open_log().map_err(cannot("open", &process.log));
         let (program, arguments) = process.command.split_first().expect("a command names its program");
         let mut command = Command::new(program);
-        command.args(arguments).current_dir("/").env_remove("NOTIFY_SOCKET");
+        command.args(arguments).current_dir("/").env_remove("NOTIFY_SOCKET").env(crate::TRIAL_VARIABLE, "1");
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
         if lifetime == Lifetime::Detached {
             leave_session(&mut command);

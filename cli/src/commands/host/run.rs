@@ -47,8 +47,9 @@ pub(crate) struct RunKeeper {
     /// Where to listen: the `keeper_socket` of the gateway's configuration
     #[arg(default_value = paddock_keeper::DEFAULT_SOCKET)]
     socket: PathBuf,
-    /// Let migrating disks go on without systemd; a guest then gets wrong memory if keeper and gateway are both killed
-    #[arg(long)]
+    /// Lets migrating disks go on without systemd, so a guest gets wrong memory if keeper and gateway are both killed.
+    /// It counts only in a cluster of `paddock dev`.
+    #[arg(long, hide = true)]
     without_systemd: bool,
 }
 
@@ -68,7 +69,8 @@ impl RunGateway {
 impl RunKeeper {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         with_log(context, || {
-            paddock_keeper::run(&self.socket, self.without_systemd).map_err(failed("stopped"))
+            let is_trial = std::env::var_os(paddock_dev::TRIAL_VARIABLE).is_some();
+            paddock_keeper::run(&self.socket, self.without_systemd && is_trial).map_err(failed("stopped"))
         })
     }
 }

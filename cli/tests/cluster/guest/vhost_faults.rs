@@ -470,7 +470,10 @@ fn a_guest_has_all_that_it_has_read_although_its_keeper_and_its_gateway_are_kill
     rig.kill(&["keeper"]).unwrap();
     let socket = rig.process("keeper").socket;
     let keeper = Background::spawn(
-        Command::new(PADDOCK).args(["gateway", "keep"]).arg(&socket).env_remove("NOTIFY_SOCKET"),
+        Command::new(PADDOCK)
+            .args(["gateway", "keep", "--without-systemd"])
+            .arg(&socket)
+            .env_remove("NOTIFY_SOCKET"),
     );
     until("the keeper listens", || UnixStream::connect(&socket).is_ok());
     let (mut source, mut destination) = begin_migration(&rig, &DISKS[..1]);
