@@ -28,12 +28,18 @@ In format 3 the command asks each running voter for `/self/boot`, which now name
 | The format in the heartbeats | `hold_format` lowers it. |
 | Let an upgraded follower propose the rise | The old leader would order guests' events first, and then stop and take the quorum with it. |
 
+## The race, and the voter that cannot be asked
+
+A voter of 0.3.0 could still lead if it started between the command's question and the election, or ran at an address that `admin.toml` lacks. We first refused the second case too, and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back` failed, since the manual's steps list no such address there.
+
+A candidate for a forced term now says that it would raise the format, in a field that 0.3.0 can neither write nor read. In format 3, a voter ignores any other such candidate. So the two releases share no vote in a forced era.
+We meant to go by the link, since one that 0.3.0 dials names no address. But a vote also travels on a link that the voter has dialed.
+The cost is that a quorum which needs the old voter waits for its upgrade. It did before too, whenever the new program won.
+
 ## What remains
 
-A voter of 0.3.0 that starts between the command's question and the election could still lead. The attachments then end when the format rises.
-So could one at a new address that `admin.toml` lacks, of which the command only warns. We first refused that too, and `a_forced_copy_does_not_disturb_an_original_that_holds_its_format_back` failed, since the manual's steps list no such address there.
-The other nodes know which links are from 0.3.0, and status could pass that on. We have not built that.
+A majority of voters of 0.3.0 that the command cannot ask elects one of its own. No change can mend that program.
 
 ## Test
 
-`no_quorum_is_forced_beside_a_voter_of_release_0_3_0` checks the decision. The tests have only one program, so the runs beside 0.3.0 were made by hand.
+`no_quorum_is_forced_beside_a_voter_of_release_0_3_0` checks the decision, and `no_voter_of_release_0_3_0_comes_to_lead_a_forced_quorum` the votes. The tests have only one program, so the runs beside 0.3.0 were made by hand.

@@ -90,7 +90,7 @@ impl ForceQuorum {
     }
 }
 
-/// A voter of release 0.3.0 may come to lead, and would not raise the format, so no attachment ends and no disk is marked.
+/// A voter of release 0.3.0 would not raise the format, so it neither gets nor gives a vote in a forced era.
 /// Returns a warning of the voters that cannot be asked, such as those at new addresses.
 fn check_programs(voters: &[VoterStatus], boots: &[Boot]) -> Outcome<String> {
     let boot_of = |voter: &VoterStatus| {
@@ -112,8 +112,8 @@ fn check_programs(voters: &[VoterStatus], boots: &[Boot]) -> Outcome<String> {
         return Ok(String::new());
     }
     Ok(format!(
-        " This command cannot ask which release runs on {}. If that is 0.3.0, upgrade it first, or the format may stay, \
-         and no attachment ends until it rises.",
+        " This command cannot ask which release runs on {}. If that is 0.3.0, upgrade it first, since its vote \
+         does not count.",
         list(&unasked)
     ))
 }
