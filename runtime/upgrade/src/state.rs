@@ -97,6 +97,7 @@ fn member_state(state: old::MemberState) -> MemberState {
 fn member(old: &old::Member, weight: u32) -> Member {
     let (old::VoterBoot { serial, number }, boot_logged_at) = old.voter_boot;
     Member {
+        placed_after: Default::default(),
         name: old.name.clone(),
         zone: old.zone.clone(),
         weight,
@@ -131,6 +132,7 @@ fn drive(node: NodeId, old: &old::Member, summaries: &Summaries) -> Drive {
     let summary = summaries.get(&node);
     let unknown = || DriveInfo { size_bytes: capacity_bytes(summaries, node), ..DriveInfo::default() };
     Drive {
+        owes_offers_since: None,
         info: Arc::new(summary.map_or_else(unknown, |it| it.drive.clone())),
         state: member_state(old.state),
         rejoin_epoch: old.rejoin_epoch,

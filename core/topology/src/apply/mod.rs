@@ -27,7 +27,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 
 use paddock_state_base::Part;
-use paddock_types::{DriveId, Epoch, GatewayId, Position};
+use paddock_types::{DriveId, Epoch, GatewayId, Position, SlotId};
 
 use self::move_index::MoveIndex;
 use crate::{Causes, Topology};
