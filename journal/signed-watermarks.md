@@ -50,7 +50,10 @@ A single drive that has gone back is now noticed more often. It then loses its s
 **The gateway dies with the drives.** Take two runs that are the same until a moment *t*. In one, A and B acknowledge a write. Before they or the gateway have sent anything else, all three lose power, and the drives go back to *t*. In the other, the three lose power before the write is sent, and the drives are sound.
 Everything that survives is the same in both runs. The second must be served, so the first reads older data. No design avoids that, short of a third party's answer to every write, which only moves the limit to that party.
 
-Ours has a longer window than the proof, since the gateway deposits only once the drives are reported gone, which takes a lease. It could deposit for every slow answer, at the price of events in each hiccup. We did not try that.
+Ours at first had a far longer window than the proof, since the gateway deposited only once the drives were reported gone, which takes a lease. It now deposits once two holders are suspects, after about a second.
+A deposit for each busy disk would crowd the log in a false alarm, with two events for each of thousands of disks. But a drive's watermark covers all disks. So a worker makes [one deposit for all](../core/quorum-io/src/quorum/early_deposit.rs), at most once in a lease, and none while over 24 nodes are suspects.
+That bounds a false alarm at two events for each worker and lease, by construction; we have not measured it at scale. The rest of the window is the price of that bound, and of not depositing for every slow answer.
+The stories are `a_lost_write_is_noticed_although_its_gateway_dies_before_both_drives_are_reported_gone` and `a_false_alarm_about_two_drives_costs_one_deposit_however_many_disks_are_busy`.
 
 **The gateway is cut off, and loses its disk.** Until it is back, the others cannot tell it from a dead one, so they may read older data. It then reports the loss.
 That report at first missed a slot that had left one of the two drives meanwhile, and a drive that had had four more unproven rejoins. A history of every drive's slots would take millions of entries after a large blackout, so we did not build one.

@@ -65,6 +65,7 @@ questions! {
     fn has(feature: Feature) -> bool;
     fn host_name(host: GatewayId) -> String;
     fn is_given_up(drive: DriveId) -> bool;
+    fn is_heard(drive: DriveId) -> bool;
     fn is_lost(slot: SlotId) -> bool;
     fn is_present(drive: DriveId) -> bool;
     fn is_stalled(slot: SlotId) -> bool;
@@ -80,6 +81,7 @@ questions! {
     fn paced_drives() -> usize;
     fn settings() -> &Settings;
     fn slot(slot: SlotId) -> Option<Slot>;
+    fn suspects() -> impl Iterator<Item = NodeId>;
 
     // The disks that it covers. Any other seems not to exist.
     fn awaits_reconciliation(top: LayerId, reader: GatewayId) -> bool;

@@ -43,6 +43,13 @@ impl Holders {
         self.iter().filter(is_running)
     }
 
+    /// Those that have stopped, or whose heartbeats the voters miss.
+    pub(super) fn unheard(&self, view: &Excerpt) -> impl Iterator<Item = Boot> {
+        self.iter().filter(|&(drive, boot)| {
+            view.drive(drive).is_none_or(|it| it.rejoin_epoch != boot) || !view.is_heard(drive)
+        })
+    }
+
     pub(super) fn are_three_running(&self, view: &Excerpt) -> bool {
         self.running(view).count() == ReplicaSet::COPIES
     }

@@ -161,6 +161,23 @@ impl Floors {
         leave_trace(new.filter(|it| it.needs_trace(view, progress, now)), Trace::Deposited)
     }
 
+    /// The silent or stopped holders of the writes that have two of those, and of which the log has no trace yet.
+    pub(crate) fn exposed(
+        &self,
+        view: &Excerpt,
+        progress: &Progress,
+        now: Time,
+    ) -> impl Iterator<Item = (DiskId, Boot)> {
+        let all =
+            self.batches.iter().flat_map(|(&(disk, _), batches)| batches.iter().map(move |it| (disk, it)));
+        all.filter(move |(_, it)| {
+            (it.trace, it.check) == (Trace::None, Check::Open)
+                && it.origin.holders.unheard(view).count() >= 2
+                && it.needs_trace(view, progress, now)
+        })
+        .flat_map(|(disk, it)| it.origin.holders.unheard(view).map(move |holder| (disk, holder)))
+    }
+
     /// Whether writes to the disk rely on a deposit of watermarks.
     pub(crate) fn needs_deposit(&self, disk: DiskId) -> bool {
         self.of(disk).any(|it| it.trace == Trace::Deposited && it.check != Check::Ended)

@@ -9,6 +9,7 @@
 pub mod call;
 pub mod chain;
 mod drives;
+mod early_deposit;
 mod health;
 pub mod listing;
 pub(crate) mod overlay;

@@ -27,6 +27,7 @@ pub struct QuorumIo {
     pub abandoned: BTreeSet<Stamp>,
     /// The disks for which watermarks have been deposited, and not withdrawn.
     pub(crate) deposits: BTreeSet<DiskId>,
+    pub(crate) early_deposit: super::early_deposit::EarlyDeposit,
     /// Until when each disk's reads wait for a levelling, instead of restamping.
     levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order

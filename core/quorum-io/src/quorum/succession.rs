@@ -41,7 +41,7 @@ impl QuorumIo {
     /// Whether nothing but [`Self::save`]'s result need outlast this process. A third copy that is not late is waited
     /// for, since a hint would cost its drive a resync.
     pub fn may_save(&self, cx: &Context) -> bool {
-        self.deposits.is_empty() && !self.tracker.expects_stragglers(cx)
+        self.deposits.is_empty() && self.early_deposit.disk.is_none() && !self.tracker.expects_stragglers(cx)
     }
 
     /// In the order of the disks.

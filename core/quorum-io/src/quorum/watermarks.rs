@@ -56,7 +56,7 @@ impl QuorumIo {
     }
 
     fn withdraw_deposit(&mut self, cx: &mut Context, disk: DiskId) {
-        if self.deposits.remove(&disk) {
+        if self.deposits.remove(&disk) && self.early_deposit.disk != Some(disk) {
             cx.propose(Event::WithdrawWatermarks { by: cx.me, disk });
         }
     }

@@ -98,6 +98,43 @@ fn a_lost_write_is_noticed_although_its_gateway_dies_while_both_drives_are_down(
 }
 
 #[test]
+fn a_lost_write_is_noticed_although_its_gateway_dies_before_both_drives_are_reported_gone() {
+    let (mut cluster, guest, block, losers) = write_to_two();
+    cut_power(&mut cluster, &losers);
+    cluster.run_for(cluster.lease() / 2);
+    assert!(losers.iter().all(|it| cluster.state().is_present(cluster.drive(it.0))));
+
+    cluster.stop(guest.gateway, Ending::PowerLoss);
+
+    cluster.run_for(cluster.lease() * 2);
+    go_back(&mut cluster, losers);
+    assert_is_noticed(&mut cluster, block);
+}
+
+#[test]
+fn a_false_alarm_about_two_drives_costs_one_deposit_however_many_disks_are_busy() {
+    for disks in [3, 30] {
+        let mut cluster = seven_nodes().gateway_workers(1).start();
+        let blocks = Vec::from_iter((0..disks).map(|nth| cluster.create_disk(&format!("vm-{nth}"))));
+        let guests = Vec::from_iter(blocks.iter().map(|&block| cluster.open(cluster.gateway(1), block)));
+        for (&guest, &block) in guests.iter().zip(&blocks) {
+            cluster.write(guest, block, "monday");
+        }
+        let [_, silent @ ..] = cluster.replicas(blocks[0]);
+        let deposited = |cluster: &Cluster| -> Vec<usize> {
+            cluster.state().deposits.values().flat_map(|it| it.values().map(Vec::len)).collect()
+        };
+
+        silent.iter().for_each(|&node| cluster.pause(node, Thread::ALL));
+        cluster.run_for(cluster.lease() / 2);
+        assert_eq!(deposited(&cluster), [2]);
+
+        silent.iter().for_each(|&node| cluster.resume(node));
+        cluster.wait_until(|cluster| deposited(cluster).is_empty());
+    }
+}
+
+#[test]
 fn a_gateway_that_has_found_its_lost_write_leaves_no_deposit_behind() {
     let (mut cluster, guest, block, losers) = write_to_two();
     cut_power(&mut cluster, &losers);
