@@ -80,6 +80,7 @@ A node's own gateway has only the first half. The node ends at the jump without 
 ## Test
 
 `a_gateway_that_has_stopped_as_reverted_admits_no_client_until_an_operator_says_so` puts a real successor's clock back.
+No test has the clock's jump. By hand, an emulated machine with a gateway and a writing `qemu-io` was reverted by six seconds, once with each program. In the next twelve seconds the client reported 371 writes before this change, and after it one, ahead of the log's line about the jump. After a pause of three seconds it wrote on.
 
 The stories in `old_drives/reverted_gateways.rs`. `a_reverted_gateway_stops_rather_than_acknowledge_a_write_that_a_forgotten_one_outranks` and the story of equal stamps have mutants.
-`a_forgotten_write_that_reached_one_drive_does_not_outrank_a_reverted_gateway_s_next` is the first run above, and is expected to fail. No real process was reverted.
+`a_forgotten_write_that_reached_one_drive_does_not_outrank_a_reverted_gateway_s_next` is the first run above, and is expected to fail.
