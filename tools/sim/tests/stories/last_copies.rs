@@ -661,7 +661,7 @@ fn a_drive_that_returns_with_the_last_good_copy_of_unlisted_damage_stands_in_onl
     assert_eq!(cluster.copy_on(sound, block), Some("monday"));
     cluster.settle();
     cluster.wait_until(|cluster| cluster.drive_record(sound).owes_offers_since.is_none());
-    _ = guest;
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
 }
 
 #[test]

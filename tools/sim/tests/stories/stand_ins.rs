@@ -267,9 +267,10 @@ fn a_write_that_the_home_drive_misses_after_its_first_pass_reaches_it_before_the
     assert_eq!(wave.cluster.copy_on(home, block), Some("tuesday"));
 }
 
+/// From format 5, a drive that left as a stand-in is not appointed again while it has that copy.
 #[test]
 fn the_orphan_write_of_an_earlier_stand_in_does_not_come_back_when_it_stands_in_again() {
-    let mut wave = Wave::among(4);
+    let mut wave = Wave::of(Sim::new().nodes(4).zones(4).in_format_4());
     let Wave { guest, block, home, others: [second, _], .. } = wave;
     let stand_in = wave.begin();
     let offer = wave.cluster.intercept(Traffic::Resyncs, &[stand_in], &wave.cluster.nodes());
