@@ -687,3 +687,4 @@ These files still tell of an open case, which a later design has cured.
 - [Points were stored with success, and could never be restored](large-group-s-points-cannot-be-restored.md)
 - [The runners of a rehearsal's copy wrote to the original's stores](a-copy-s-runners-write-as-the-original.md)
 - [An admin of the original turned to a rehearsal's copy](an-admin-turns-to-a-copy.md)
+- [Guests waited on after a cut from the grantors had healed](slow-return-after-a-cut.md)

@@ -11,6 +11,9 @@ use crate::network::{Bottleneck, Lane, LinkFault};
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
+/// The name of the link faults that [`Cluster::cut`] makes.
+const CUT: u64 = u64::MAX;
+
 /// Names traffic that is being intercepted, for [`Cluster::release`] or [`Cluster::lose`].
 #[derive(Clone, Copy, Debug)]
 pub struct Interception(u64);
@@ -111,6 +114,24 @@ impl Cluster {
             lanes: &[Lane::Guest],
             delay: Some(longest),
         });
+    }
+
+    /// Drops the packets between the two sides, until [`Self::mend_cuts`]. Unlike an interception, that leaves other routes open.
+    pub fn cut(&mut self, one: &[HostId], other: &[HostId]) {
+        for (from, to) in [(one, other), (other, one)] {
+            let (from, to) = (from.to_vec(), to.to_vec());
+            self.world.network.link_faults.push(LinkFault {
+                name: CUT,
+                from,
+                to,
+                lanes: Lane::ALL,
+                delay: None,
+            });
+        }
+    }
+
+    pub fn mend_cuts(&mut self) {
+        self.world.network.clear(CUT);
     }
 
     /// Adds exactly `delay` to each request that a gateway sends the node, unless that gateway's link is limited.

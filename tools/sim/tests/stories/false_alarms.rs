@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::Event;
 use paddock_sim::story::{Block, Cluster, Guest, HostId, Interception, Sim, Traffic};
 
@@ -76,4 +77,37 @@ fn a_stalled_slot_s_replicas_join_the_epoch_that_was_announced_for_an_earlier_ar
 
     cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
     assert!(victims[..2].iter().all(|&it| cluster.member(it).state.is_present()));
+}
+
+fn listeners(cluster: &Cluster) -> Vec<HostId> {
+    [cluster.voters(), cluster.grantors()].concat()
+}
+
+/// Writes and reads five times a second, for this long.
+fn assert_no_stall(cluster: &mut Cluster, guest: Guest, block: Block, span: Duration) {
+    let until = cluster.age() + span;
+    while cluster.age() < until {
+        let write = cluster.begin_write(guest, block, "tuesday");
+        assert!(
+            cluster.comes_within(Duration::from_millis(100), |it| it.has_ended(write)),
+            "the guest stalls"
+        );
+        assert_eq!(cluster.finish(write), Ok(""));
+        let read = cluster.begin_read(guest, block);
+        assert!(
+            cluster.comes_within(Duration::from_millis(100), |it| it.has_ended(read)),
+            "the guest stalls"
+        );
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+        cluster.run_for(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn a_guest_does_not_wait_for_a_cut_while_other_nodes_reach_both_sides() {
+    let (mut cluster, guest, block, victims) = monday_on_plain_nodes(Sim::new());
+    cluster.cut(&victims, &listeners(&cluster));
+    expect_failure("the guest stalls", || assert_no_stall(&mut cluster, guest, block, CUTS[0]));
+    cluster.mend_cuts();
+    cluster.settle();
 }
