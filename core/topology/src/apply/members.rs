@@ -317,6 +317,7 @@ impl Change<'_> {
     ) -> Outcome {
         let mut members = self.state.members.clone();
         for &node in nodes {
+            self.member(node)?;
             members.update(node, &change);
         }
         for &node in nodes {
