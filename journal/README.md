@@ -22,6 +22,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Revisions](revisions.md) | How does a change of one disk concern only that disk? |
 | [A night](night.md) | What does it cost to snapshot 200,000 disks? |
 | [Transfers take turns](transfers-take-turns.md) | Which of a night's reconciliations goes first, and how does a node learn that a reader waits? |
+| [The cost of events](cost-of-events.md) | How do we know that no event visits all disks, and how are a quota's totals kept? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |

@@ -3,7 +3,6 @@
 use std::ops::Deref;
 
 use imbl::OrdMap;
-use paddock_placement::max_slots;
 use paddock_state_base::Refusal;
 use paddock_topology::Topology;
 use paddock_types::{DiskId, GatewayId, LayerId};
@@ -104,10 +103,5 @@ impl Catalogue {
     /// For messages: the disk's name, or its id if it is gone.
     pub fn disk_name(&self, id: DiskId) -> String {
         self.disk(id).map_or_else(|| format!(":{}", id.0), |it| it.name.clone())
-    }
-
-    /// About how many slots deleting the disk visits.
-    pub fn work_of_disk(&self, disk: DiskId) -> usize {
-        self.disk(disk).map_or(0, |disk| max_slots(disk.size))
     }
 }

@@ -1,6 +1,6 @@
 //! Queries about chains of layers: which layers a read looks through, and which node runs a disk's transfer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::RangeInclusive;
 
@@ -51,13 +51,21 @@ impl Catalogue {
 
     /// Each layer of the disk that nothing keeps, with the layers that lie on it.
     pub fn hidden_layers(&self, disk: &Disk) -> impl Iterator<Item = (LayerId, Vec<LayerId>)> {
-        let layers = || disk.history.sealed.iter().copied();
-        let children = move |parent| {
-            let lies_on_it = |&id: &LayerId| self.layer(id).is_some_and(|layer| layer.parent == Some(parent));
-            layers().chain([disk.top]).filter(lies_on_it).collect()
-        };
-        let is_hidden = |&layer: &LayerId| !self.is_kept(disk, layer);
-        layers().filter(is_hidden).map(move |layer| (layer, children(layer)))
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        let hidden = Vec::from_iter(self.unkept_layers(disk));
+        if !hidden.is_empty() {
+            for &id in disk.history.sealed.iter().chain([&disk.top]) {
+                children.entry(self.layer(id).and_then(|layer| layer.parent)).or_default().push(id);
+            }
+        }
+        hidden.into_iter().map(move |layer| (layer, children.remove(&Some(layer)).unwrap_or_default()))
+    }
+
+    /// The sealed layers that are not [kept](Self::is_kept), without a search of the snapshots for each.
+    pub(crate) fn unkept_layers(&self, disk: &Disk) -> impl Iterator<Item = LayerId> {
+        let named = BTreeSet::from_iter(disk.history.snapshots.iter().map(|snapshot| snapshot.layer));
+        let unnamed = disk.history.sealed.iter().copied().filter(move |layer| !named.contains(layer));
+        unnamed.filter(|&layer| self.layers.clones_of(layer).next().is_none())
     }
 
     /// Whether a removed snapshot's layer waits for a reconciliation, before it is coalesced with its child.

@@ -120,6 +120,9 @@ impl Disk {
     pub const SECTOR_BYTES: u64 = 512;
     /// Bounds the layers that one read looks through.
     pub const MAX_SNAPSHOTS: usize = 256;
+    /// Bounds the work of each event about the disk. Once all are reconciled, a hidden layer stays only where the chain
+    /// forks, and there are no more forks than kept layers. So waiting always makes room.
+    pub const MAX_SEALED_LAYERS: usize = 2 * Self::MAX_SNAPSHOTS;
 
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
         self.stripes().slot_of(index)

@@ -151,6 +151,11 @@ impl History {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
     }
 
+    /// Whether a sealed layer is no snapshot's.
+    pub fn has_unnamed_layers(&self) -> bool {
+        self.sealed.len() > self.snapshots.len()
+    }
+
     /// Whether the top layer is to be sealed, as soon as the disk is quiesced and clean.
     pub fn needs_seal(&self) -> bool {
         self.pending.is_some() || !self.pending_clones.is_empty()

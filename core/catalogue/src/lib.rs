@@ -10,6 +10,7 @@ mod bounds;
 mod catalogue;
 mod chain;
 mod copy;
+mod cost;
 mod damage;
 mod disk;
 mod drain;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
 use paddock_catalogue::Disk;
-use paddock_state_base::Outcome;
+use paddock_state_base::{Outcome, visits};
 use paddock_types::{DiskId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,7 @@ pub(crate) enum Product {
 
 impl Outcomes {
     pub(crate) fn get(&self, id: ProposalId) -> Option<&Record> {
+        visits::note();
         self.by_id.get(&id).map(Arc::as_ref)
     }
 

@@ -5,7 +5,6 @@ mod cluster;
 use std::alloc::System;
 
 use cluster::*;
-use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 
@@ -42,7 +41,5 @@ fn a_label_costs_a_project_with_a_quota_no_more_for_its_other_disks() {
     assert!(growth(None) < 100);
 
     let growth = growth(Some(1000 * GIB));
-    expect_failure("for 270 more disks", || {
-        assert!(growth < 100, "{growth} more allocations for 270 more disks");
-    });
+    assert!(growth < 100, "{growth} more allocations for 270 more disks");
 }

@@ -21,7 +21,14 @@ fn the_layers_of_a_disk_s_removed_snapshots_are_bounded() {
     }
 
     let layers = cluster.disk("d1").history.sealed.len();
-    expect_failure("layers have piled up", || assert!(layers <= bound, "{layers} layers have piled up"));
+    assert!(layers <= bound, "{layers} layers have piled up");
+    let again = || Command::Snapshot { disk, name: "brief".into() };
+    assert!(matches!(cluster.command(again()), Err(Refusal::TooManyLayers { .. })));
+    for _ in 0..2 {
+        let transfer = cluster.disk("d1").history.reconciliation.unwrap();
+        cluster.order(Event::Transferred { disk, transfer }).unwrap();
+    }
+    cluster.command(again()).unwrap();
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod outcome;
 mod refusal;
 mod token;
 mod unfinished;
+pub mod visits;
 pub mod words;
 
 pub use changes::changed_keys;

@@ -283,6 +283,12 @@ pub enum Refusal {
          next:  start the absent node or end its maintenance, run paddock wait, and repeat this"
     )]
     StandInSharesZone { node: String, zone: String },
+    #[error(
+        "{name} has too many removed snapshots whose space is yet to be freed\n  \
+         cause: the nodes must first compare each one's replicas, and a disk has at most {max} layers\n  \
+         next:  wait and repeat this; paddock status shows whether a drive holds that up"
+    )]
+    TooManyLayers { name: String, max: usize },
 }
 
 /// Why nodes may not stop now.

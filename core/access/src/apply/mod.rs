@@ -66,6 +66,7 @@ impl<'a> Change<'a> {
     pub fn finish_event(&mut self) {
         self.undo_ended_copies();
         self.forget_deleted_disks();
+        self.state.recount_layers();
     }
 
     /// Reviews the disks of a host whose gateway has come or gone.

@@ -1,5 +1,7 @@
 //! Records the quotas, trusted hosts and limits that operators have set for projects.
 
+use std::collections::BTreeSet;
+
 use paddock_catalogue::Limits;
 use paddock_state_base::{Outcome, Refusal, check_name};
 use paddock_types::{DiskId, GatewayId};
@@ -28,8 +30,10 @@ impl Change<'_> {
             return;
         };
         let own = self.state.project_snapshots.entry(disk.id).or_default();
-        own.retain(|&earlier| disk.history.snapshots.iter().any(|it| it.requested.position == earlier));
+        let left = BTreeSet::from_iter(disk.history.snapshots.iter().map(|it| it.requested.position));
+        own.retain(|earlier| left.contains(earlier));
         own.push(now);
+        self.state.catalogue.disks.doubt_count(disk.id);
     }
 
     /// Records an operator's limits, which the disk's project cannot raise.

@@ -78,7 +78,9 @@ impl NameKeys {
     }
 
     pub fn put_in(self, owners: &mut Owners) {
-        owners.readers.entry(self.host).or_default().by_snapshot.extend(self.readers);
+        for (snapshot, readers) in self.readers {
+            owners.readers.insert(self.host, snapshot, readers);
+        }
         owners.tokens.extend(self.tokens);
         for (export, since) in self.bars {
             owners.bar(&export, self.host, since);
@@ -86,7 +88,9 @@ impl NameKeys {
     }
 
     pub fn take_out(&self, owners: &mut Owners) {
-        remove_all(&mut owners.readers.entry(self.host).or_default().by_snapshot, &self.readers);
+        for &(snapshot, _) in &self.readers {
+            owners.readers.remove(self.host, snapshot);
+        }
         remove_all(&mut owners.tokens, &self.tokens);
         remove_all(&mut owners.bars, &self.bars);
     }
@@ -101,7 +105,7 @@ impl HostKeys {
     }
 
     pub fn put_in(self, owners: &mut Owners) {
-        owners.readers.entry(self.host).or_default().last_release = self.last_release;
+        owners.readers.set_last_release(self.host, self.last_release);
         owners.watches.extend(self.watch.map(|it| (self.host, it)));
         owners.changes_lost = self.changes_lost;
         owners.tokens.extend(self.tokens);

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use paddock_catalogue::{Attachment, Disk, Hold, Key, KeyState, Snapshot};
 use paddock_state_base::{Feature, Format, Refusal, SnapshotId};
-use paddock_types::Position;
+use paddock_types::{GatewayId, Position};
 
 use crate::{AccessControl, Owners};
 
 /// See [`AccessControl::spared_reader`].
 const AWAITED_READERS: Feature = Feature::since(Format::FIFTH);
+
+/// The cost of starting or ending the hold on one disk, in slots. It is a rough figure: a hold changes
+/// several trees, whereas a slot is one counter.
+const SLOTS_PER_HOLD: usize = 32;
 
 impl AccessControl {
     pub fn owners(&self) -> &Owners {
@@ -44,6 +48,11 @@ impl AccessControl {
     /// The refusal of a command that would have changed the disk under this attachment's client.
     pub(crate) fn refusal_for(&self, disk: &Disk, attachment: &Attachment) -> Refusal {
         self.refusal_of_export(disk.name.clone(), attachment)
+    }
+
+    /// About how many slots' work it is to change the keys of all the host's disks.
+    pub fn work_of_holds(&self, host: GatewayId) -> usize {
+        SLOTS_PER_HOLD * self.owners.index.of_host(host).count()
     }
 
     /// A reader of the snapshot that is a token, or that a running gateway has connected.

@@ -31,16 +31,18 @@ mod holds;
 mod index;
 mod invariants;
 mod losses;
+mod readers;
 
 use std::time::Duration;
 
 use imbl::OrdMap;
 use paddock_catalogue::Attachment;
-use paddock_state_base::{Feature, Format, SnapshotId, Token, changed_keys};
+use paddock_state_base::{Feature, Format, SnapshotId, Token, changed_keys, visits};
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 use self::index::Index;
+use self::readers::{HostReaders, ReaderTable, Readers};
 
 use self::arrivals::Watch;
 pub use self::arrivals::{Doubt, Uptime};
@@ -74,7 +76,7 @@ pub struct Owners {
     revocations: OrdMap<String, Vec<Revocation>>,
     /// The hosts that may attach no new key, and since when.
     bars: OrdMap<String, OrdMap<GatewayId, Position>>,
-    readers: OrdMap<GatewayId, HostReaders>,
+    readers: ReaderTable,
     #[serde(default, with = "paddock_types::added::in_format_4")]
     watches: OrdMap<GatewayId, Watch>,
     /// Where the log last said that changes were lost.
@@ -91,23 +93,6 @@ pub struct IssuedToken {
     pub label: String,
 }
 
-/// One host's readers of snapshots. They keep nobody out, and are recorded only so that a snapshot's removal can
-/// revoke them. A reader could otherwise reconnect to the next snapshot of that name, and mix two moments in a backup.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct HostReaders {
-    by_snapshot: OrdMap<SnapshotId, Readers>,
-    /// The version of every snapshot of which the host has no reader.
-    last_release: Position,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Readers {
-    /// `DISK@SNAPSHOT`.
-    export: String,
-    attachments: Vec<Attachment>,
-    version: Position,
-}
-
 impl Owners {
     pub fn token(&self, token: Token) -> Option<&IssuedToken> {
         self.tokens.get(&token)
@@ -115,7 +100,7 @@ impl Owners {
 
     /// Oldest first.
     pub fn tokens(&self) -> impl Iterator<Item = (Token, &IssuedToken)> {
-        self.tokens.iter().map(|(&token, issued)| (token, issued))
+        visits::noted(&self.tokens).map(|(&token, issued)| (token, issued))
     }
 
     /// The revoked keys of an export's name, at all hosts.
@@ -138,7 +123,8 @@ impl Owners {
     }
 
     pub(crate) fn dated_bars(&self) -> impl Iterator<Item = (&str, GatewayId, Position)> {
-        self.bars.iter().flat_map(|(name, all)| all.iter().map(move |(&host, &at)| (name.as_str(), host, at)))
+        visits::noted(&self.bars)
+            .flat_map(|(name, all)| all.iter().map(move |(&host, &at)| (name.as_str(), host, at)))
     }
 
     /// When each running hold began, and how much of it is known to have passed.
@@ -148,23 +134,30 @@ impl Owners {
 
     /// Whether the host got a bar or a revocation after `seen`, on this name or on any.
     pub fn has_lost_after(&self, seen: Position, host: GatewayId, name: Option<&str>) -> bool {
-        let is_meant = |export: &&String| name.is_none_or(|name| name == *export);
-        let bars = self.bars.iter().filter(|(it, _)| is_meant(it)).filter_map(|(_, hosts)| hosts.get(&host));
-        let revocations = self.revocations.iter().filter(|(it, _)| is_meant(it)).flat_map(|(_, all)| all);
-        bars.chain(revocations.filter(|it| it.host == host).map(|it| &it.since)).any(|&since| since > seen)
+        let has_lost = |name: &str| {
+            let bar = self.bars.get(name).and_then(|hosts| hosts.get(&host));
+            let revocations = self.revocations(name).iter().filter(|it| it.host == host);
+            bar.into_iter().chain(revocations.map(|it| &it.since)).any(|&since| since > seen)
+        };
+        name.map_or_else(|| self.names_lost_by(host).iter().any(|name| has_lost(name)), has_lost)
+    }
+
+    /// How many records [`Self::names_lost_by`] visits.
+    pub(crate) fn names_with_losses(&self) -> usize {
+        self.bars.len() + self.revocations.len()
     }
 
     /// The names under which the host has a bar or a revoked key.
     pub fn names_lost_by(&self, host: GatewayId) -> Vec<String> {
         let barred = self.bars().filter(|&(_, other)| other == host).map(|(name, _)| name);
-        let revoked = self.revocations.iter().filter(|(_, all)| all.iter().any(|it| it.host == host));
+        let revoked =
+            visits::noted(&self.revocations).filter(|(_, all)| all.iter().any(|it| it.host == host));
         barred.chain(revoked.map(|(name, _)| name.as_str())).map(str::to_owned).collect()
     }
 
     /// Every host's readers of a snapshot.
     pub fn readers_of(&self, snapshot: SnapshotId) -> impl Iterator<Item = &Attachment> {
-        let readers = self.readers.values().filter_map(move |host| host.by_snapshot.get(&snapshot));
-        readers.flat_map(|readers| &readers.attachments)
+        self.readers.of_snapshot(snapshot).flat_map(|readers| &readers.attachments)
     }
 
     /// The snapshots of which the host has readers, each with its name and those readers.
@@ -205,12 +198,11 @@ impl Owners {
         attachments: Vec<Attachment>,
         version: Position,
     ) {
-        let of_host = self.readers.entry(host).or_default();
         if attachments.is_empty() {
-            of_host.by_snapshot.remove(&snapshot);
-            of_host.last_release = version;
+            self.readers.remove(host, snapshot);
+            self.readers.set_last_release(host, version);
         } else {
-            of_host.by_snapshot.insert(snapshot, Readers { export: export.into(), attachments, version });
+            self.readers.insert(host, snapshot, Readers { export: export.into(), attachments, version });
         }
     }
 

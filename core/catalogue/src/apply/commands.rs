@@ -82,6 +82,7 @@ pub fn acknowledge_loss(disk: Option<DiskId>) -> Rules<'static> {
     })
     .on(disk.map_or(Target::Cluster, Target::Disk))
     .overtaken_if(move |state, seen| state.suspect_disks(disk).any(|it| it.suspect_since > Some(seen)))
+    .costs(move |state| if disk.is_none() { 3 * state.disks.count() } else { 0 })
 }
 
 pub fn limit_disk(disk: DiskId, limits: Limits) -> Rules<'static> {
@@ -180,7 +181,7 @@ pub fn purge_disk(disk: DiskId) -> Rules<'static> {
         },
     )
     .on(Target::InTrash(disk))
-    .costs(move |state| state.work_of_disk(disk))
+    .costs(move |state| state.work_of_deleting(disk))
 }
 
 pub fn set_trash(stay: Duration) -> Rules<'static> {

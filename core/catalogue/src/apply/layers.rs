@@ -3,11 +3,14 @@
 //! Any event that takes a layer away, or changes what its id means, *revises* its disk. The reads of that disk and of
 //! its clones then start again, and find the layers as they are now. No other disk notices.
 
-use paddock_state_base::{Outcome, Refusal, SnapshotId, Unfinished, check_name, require};
+use paddock_state_base::{Feature, Format, Outcome, Refusal, SnapshotId, Unfinished, check_name, require};
 use paddock_types::{DiskId, GatewayId, Generation, LayerId};
 
 use super::Change;
 use crate::{Catalogue, Disk, History, Layer, Snapshot, Transfer, TransferSource, Writers};
+
+/// The layers of removed snapshots count towards a limit too.
+const BOUNDED_LAYERS: Feature = Feature::since(Format::FIFTH);
 
 impl Change<'_> {
     pub(super) fn snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
@@ -350,8 +353,12 @@ impl Catalogue {
     }
 
     pub fn check_room_for_layer(&self, disk: &Disk) -> Outcome {
-        if disk.history.sealed.iter().filter(|&&it| self.is_kept(disk, it)).count() >= Disk::MAX_SNAPSHOTS {
+        let layers = disk.history.sealed.len();
+        if layers - self.unkept_layers(disk).count() >= Disk::MAX_SNAPSHOTS {
             return Err(Refusal::TooManySnapshots { name: disk.name.clone(), max: Disk::MAX_SNAPSHOTS });
+        }
+        if layers >= Disk::MAX_SEALED_LAYERS && self.has(BOUNDED_LAYERS) {
+            return Err(Refusal::TooManyLayers { name: disk.name.clone(), max: Disk::MAX_SEALED_LAYERS });
         }
         Ok(())
     }

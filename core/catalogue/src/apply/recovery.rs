@@ -48,9 +48,9 @@ impl Change<'_> {
         };
         let is_concerned = |disk: &&Disk| {
             let owners = self.state.chain(disk.top).filter_map(|layer| self.state.disk_of_layer(layer));
-            disk.history.pending_recovery().is_some() && owners.flat_map(Disk::slots).any(has_changed)
+            owners.flat_map(Disk::slots).any(has_changed)
         };
-        let busy = self.state.disks.with_jobs().filter_map(|id| self.state.disk(id));
+        let busy = self.state.disks.recovering().filter_map(|id| self.state.disk(id));
         for id in Vec::from_iter(busy.filter(is_concerned).map(|disk| disk.id)) {
             if self.end_recovery(id) {
                 self.review_layers(id);

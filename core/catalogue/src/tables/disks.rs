@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use paddock_state_base::changed_keys;
+use paddock_state_base::{changed_keys, visits};
 use paddock_topology::GatewayProcess;
 use paddock_types::{DiskId, GatewayId, ObjectIndex, SlotId};
 use serde::{Deserialize, Serialize};
 
 use super::labels::LabelIndex;
+use super::usage::UsageIndex;
 use crate::{Disk, Label};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +18,11 @@ pub struct Disks {
     by_id: OrdMap<DiskId, Arc<Disk>>,
     by_name: OrdMap<Box<str>, DiskId>,
     labels: LabelIndex,
+    usage: UsageIndex,
     /// The disks that wait for a seal or have a transfer, each after its first slot, whose replicas do that work.
     with_jobs: OrdSet<(SlotId, DiskId)>,
+    /// Those of them with a recovery. A night of snapshots gives every disk a job.
+    recovering: OrdSet<DiskId>,
     attached: OrdSet<(GatewayId, DiskId)>,
     /// The last number given to a disk and its lineage.
     last_id: u64,
@@ -46,6 +50,7 @@ impl Disks {
         assert_eq!(labels, self.labels, "the index of labels is wrong");
         let anew = Self::from(Encoded::from(self.clone()));
         assert_eq!(self.with_jobs, anew.with_jobs, "the index of background jobs is wrong");
+        assert_eq!(self.recovering, anew.recovering, "the index of recoveries is wrong");
         assert_eq!(self.attached, anew.attached, "the index of attached disks is wrong");
     }
 
@@ -64,6 +69,10 @@ impl Disks {
 
     pub fn with_jobs(&self) -> impl Iterator<Item = DiskId> {
         self.with_jobs.iter().map(|&(_, disk)| disk)
+    }
+
+    pub(crate) fn recovering(&self) -> impl Iterator<Item = DiskId> {
+        self.recovering.iter().copied()
     }
 
     pub fn attached_to(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
@@ -90,9 +99,15 @@ impl Disks {
         } else {
             self.with_jobs.remove(&job_key(disk));
         }
+        if disk.history.pending_recovery().is_some() {
+            self.recovering.insert(id);
+        } else {
+            self.recovering.remove(&id);
+        }
     }
 
     pub(crate) fn get(&self, disk: DiskId) -> Option<&Disk> {
+        visits::note();
         self.by_id.get(&disk).map(Arc::as_ref)
     }
 
@@ -106,15 +121,38 @@ impl Disks {
         let disk = Arc::make_mut(self.by_id.get_mut(&id).expect("the event was checked to name a disk"));
         self.by_name.remove(disk.name.as_str());
         self.labels.remove(disk);
+        self.usage.remove(disk);
         change(disk);
         disk.labels = self.labels.shared(&disk.labels);
         self.labels.insert(disk);
+        self.usage.insert(disk);
         self.by_name.insert(disk.name.as_str().into(), id);
     }
 
     /// For the changes that need neither [`Self::update`] nor [`Self::set_attachment`].
     pub fn get_mut(&mut self, disk: DiskId) -> Option<&mut Disk> {
-        self.by_id.get_mut(&disk).map(Arc::make_mut)
+        visits::note();
+        let disk = Arc::make_mut(self.by_id.get_mut(&disk)?);
+        self.usage.note_change(disk);
+        Some(disk)
+    }
+
+    pub fn usage(&self) -> &UsageIndex {
+        &self.usage
+    }
+
+    /// Call this if the disk's counted layers may have changed although the disk has not.
+    pub fn doubt_count(&mut self, disk: DiskId) {
+        if let Some(disk) = self.by_id.get(&disk) {
+            self.usage.note_change(disk);
+        }
+    }
+
+    /// Says how many of the disk's layers count towards its project's footprint now.
+    pub fn recount(&mut self, disk: DiskId, layers: usize) {
+        if let Some(disk) = self.by_id.get(&disk) {
+            self.usage.recount(disk, layers);
+        }
     }
 
     pub fn list_only(&mut self, label: Label) {
@@ -141,7 +179,7 @@ impl Disks {
 
     /// Every disk, also those outside a project's view.
     pub(crate) fn by_id(&self) -> impl Iterator<Item = &Disk> {
-        self.by_id.values().map(Arc::as_ref)
+        visits::noted(self.by_id.values()).map(Arc::as_ref)
     }
 
     /// In order of name, from `first` on.
@@ -156,6 +194,7 @@ impl Disks {
     pub fn insert(&mut self, mut disk: Arc<Disk>) {
         Arc::make_mut(&mut disk).labels = self.labels.shared(&disk.labels);
         self.labels.insert(&disk);
+        self.usage.insert(&disk);
         self.by_name.insert(disk.name.as_str().into(), disk.id);
         let id = disk.id;
         self.attached.extend(disk.attachment.map(|it| (it.gateway, id)));
@@ -169,7 +208,9 @@ impl Disks {
         let disk = self.by_id.remove(&disk)?;
         self.by_name.remove(disk.name.as_str());
         self.labels.remove(&disk);
+        self.usage.remove(&disk);
         self.with_jobs.remove(&job_key(&disk));
+        self.recovering.remove(&disk.id);
         Some(disk)
     }
 }

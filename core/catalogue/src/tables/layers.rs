@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use imbl::{OrdMap, OrdSet};
-use paddock_state_base::changed_keys;
+use paddock_state_base::{changed_keys, visits};
 use paddock_topology::Era;
 use paddock_types::LayerId;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ impl Layers {
     }
 
     pub(crate) fn get(&self, id: LayerId) -> Option<&Layer> {
+        visits::note();
         self.by_id.get(&id)
     }
 
@@ -107,7 +108,8 @@ impl Layers {
 
     /// The layers of other lineages that lie directly on this one.
     pub(crate) fn clones_of(&self, base: LayerId) -> impl Iterator<Item = LayerId> {
-        self.clones.range((base, LayerId(0))..=(base, LayerId(u64::MAX))).map(|&(_, clone)| clone)
+        visits::noted(self.clones.range((base, LayerId(0))..=(base, LayerId(u64::MAX))))
+            .map(|&(_, clone)| clone)
     }
 
     /// Adds the layer or replaces it. Its parent must exist.

@@ -3,6 +3,7 @@
 mod disks;
 mod labels;
 mod layers;
+mod usage;
 
 pub use disks::Disks;
 pub use layers::{LayerRecord, Layers};

@@ -25,7 +25,7 @@ pub(crate) fn accept_loss(
         change.accept_loss(nodes, whole_copies, fingerprint, clock)
     })
     .dropped()
-    .costs(|_| SLOT_COUNT as usize)
+    .costs(|state| SLOT_COUNT as usize + 4 * state.disks.count())
 }
 
 pub(crate) fn accept_lost_entries(through: Position) -> Rules<'static, State> {

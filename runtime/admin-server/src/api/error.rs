@@ -106,7 +106,9 @@ impl From<Refusal> for ApiError {
             Refusal::NoSuchGateway => (Kind::NotFound, "no_such_gateway"),
             Refusal::SnapshotExists { .. } => (Kind::Conflict, "snapshot_exists"),
             Refusal::SnapshotPending { .. } => (Kind::Conflict, "snapshot_pending"),
-            Refusal::TooManySnapshots { .. } => (Kind::Conflict, "too_many_snapshots"),
+            Refusal::TooManySnapshots { .. } | Refusal::TooManyLayers { .. } => {
+                (Kind::Conflict, "too_many_snapshots")
+            }
             Refusal::ClonePending { .. } => (Kind::Conflict, "clone_pending"),
             Refusal::BadGroup { .. } => (Kind::Invalid, "bad_group"),
             Refusal::BadDiskLabel { .. } | Refusal::TooManyLabels { .. } => (Kind::Invalid, "bad_label"),

@@ -34,7 +34,7 @@ pub fn remove_disk(disk: DiskId, how: Removal) -> Rules<'static> {
         // The trash may be emptied at any moment, by an event that leaves no record.
         .answers(Answer::FormerTarget)
         .dropped()
-        .costs(move |state| state.work_of_disk(disk))
+        .costs(move |state| state.work_of_deleting(disk))
 }
 
 pub fn rename_disk(disk: DiskId, name: &str) -> Rules<'_> {
@@ -56,6 +56,8 @@ pub fn roll_back(disk: DiskId, snapshot: &str) -> Rules<'_> {
     .on(Target::DiskAndSnapshot(disk, snapshot))
     .sets(Topic::of("the rollback of a disk", disk.0))
     .overtaken_if(move |state, seen| was_used(state, disk, seen))
+    // The layers of removed snapshots on the branch that it leaves are deleted.
+    .costs(move |state| state.work_of_deleting_layers(disk))
 }
 
 pub fn remove_snapshot(disk: DiskId, name: &str) -> Rules<'_> {
@@ -70,6 +72,7 @@ pub fn remove_snapshot(disk: DiskId, name: &str) -> Rules<'_> {
         snapshot.is_some_and(|it| state.owners.readers_of(it.id).any(|reader| reader.since > seen))
     })
     .dropped()
+    .costs(move |state| state.work_of_coalescing(disk))
 }
 
 pub fn snapshot_disks<'a>(
@@ -90,7 +93,10 @@ pub fn snapshot_disks<'a>(
     Rules::with_records(Format::FIRST, words, move |change| change.snapshot_disks(groups, name, retention))
         .on(target)
         .dropped()
-        .costs(move |_| SLOTS_PER_SNAPSHOT * target.disks().count())
+        .costs(move |state| {
+            let removals = |disk| retention.map_or(0, |_| state.work_of_deleting_layers(disk));
+            target.disks().map(|disk| SLOTS_PER_SNAPSHOT + removals(disk)).sum()
+        })
 }
 
 pub fn begin_import(new: &NewDisk, copy: CopyId) -> Rules<'_> {

@@ -125,7 +125,7 @@ pub fn evict(host: GatewayId, force: bool) -> Rules<'static> {
         let is_at_host = |disk: &Disk| disk.ownership.attachments().any(|it| it.host == host);
         !force && state.disks_with_keys_of(host).any(|disk| disk.opened > seen && is_at_host(disk))
     })
-    .costs(|state| state.disks.count())
+    .costs(move |state| state.disks.count() + state.work_of_holds(host))
 }
 
 pub fn readmit(host: GatewayId, disk: Option<&str>, force: bool) -> Rules<'_> {
@@ -160,6 +160,8 @@ fn readmission(format: Format, host: GatewayId, disk: Option<&str>, step: Step) 
     Rules::new(format, words, move |change| change.readmit(host, disk, step))
         .decides([admission_of(host)])
         .overtaken_if(move |state, seen| state.owners.has_lost_after(seen, host, disk))
+        // The names are searched for the check, and twice for the change.
+        .costs(move |state| 3 * state.owners.names_with_losses() + state.work_of_holds(host))
 }
 
 fn admission_of(host: GatewayId) -> Topic<'static> {

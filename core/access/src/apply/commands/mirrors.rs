@@ -47,4 +47,5 @@ pub fn expire_snapshot(disk: DiskId, name: &str) -> Rules<'_> {
     )
     .on(Target::DiskAndSnapshot(disk, name))
     .dropped()
+    .costs(move |state| state.work_of_coalescing(disk))
 }
