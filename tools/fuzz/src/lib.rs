@@ -3,6 +3,8 @@
 //!
 //! `cargo xtask fuzz` runs them under libFuzzer, and this crate's tests run them on seeded bytes.
 
+#[cfg(test)]
+mod cost_of_events;
 mod input;
 mod storage;
 mod targets;
