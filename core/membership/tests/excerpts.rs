@@ -120,3 +120,16 @@ fn a_request_that_has_crossed_an_epoch_s_push_is_answered_with_patches_too() {
     let again = answers(&mut fed.node, fed.now).iter().map(|(_, frame)| frame.len()).sum::<usize>();
     assert!(again > 0 && again < whole / 4, "{again} bytes were sent again, against {whole} for all");
 }
+
+#[test]
+fn a_gateway_with_a_large_excerpt_waits_for_its_source_before_it_has_another_node_cut_all_of_it() {
+    for (disk_size, asks_at_once) in [(1 << 40, true), (64 << 40, false)] {
+        let mut fed = Fed::new(3, disk_size);
+        fed.bytes_to_follow();
+        requests(&mut fed.gateway);
+
+        fed.gateway.behind(Time::ZERO, fed.cluster.state.position().next(), Some(id("n3")));
+
+        assert_eq!(!requests(&mut fed.gateway).is_empty(), asks_at_once);
+    }
+}

@@ -43,6 +43,8 @@ pub(crate) struct Fetcher {
     urgent: Option<UrgentFetch>,
     /// How long an urgent fetch gives each node, if its answer takes a while to make.
     pub(crate) patience: Duration,
+    /// How long it first waits for the source's push, if that takes far less work than another node's answer.
+    pub(crate) head_start: Duration,
     lookup: Option<UrgentFetch>,
     backlog: BacklogPull,
     download: Option<Download>,
@@ -69,6 +71,7 @@ impl Fetcher {
             subscription: Subscription::new(spread),
             urgent: None,
             patience: Duration::ZERO,
+            head_start: Duration::ZERO,
             lookup: None,
             backlog: BacklogPull::default(),
             download: None,
@@ -98,7 +101,8 @@ impl Fetcher {
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.urgent.as_ref().is_some_and(|urgent| urgent.covers(now, wanted)) {
             let hint = hint.filter(|&hint| Some(hint) != self.me);
-            self.urgent = Some(UrgentFetch::new(now, wanted, hint).with_patience(self.patience));
+            let due = self.urgent.as_ref().map_or(Time::NEVER, UrgentFetch::first_due).min(now + self.head_start);
+            self.urgent = Some(UrgentFetch::new(now, wanted, hint).with_patience(self.patience).not_before(due));
         }
     }
 

@@ -58,6 +58,15 @@ impl UrgentFetch {
         Self { due: self.due + POSTPONEMENT, ..self }
     }
 
+    pub(super) fn not_before(self, time: Time) -> Self {
+        Self { due: self.due.max(time), ..self }
+    }
+
+    /// When it will ask for the first time, unless it has.
+    pub(super) fn first_due(&self) -> Time {
+        if self.attempts == 0 { self.due } else { Time::NEVER }
+    }
+
     /// Whether a new fetch of `wanted` would add nothing to this one.
     pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
         let is_under_way = self.attempts > 0 || self.due <= now;

@@ -45,17 +45,14 @@ impl Assembly {
         // What an old part has put in must be gone before a new one comes. But a slot can be overwritten, which is faster.
         let (mut gone_slots, mut new_slots) = (Vec::new(), Vec::new());
         for bytes in gone.without(&new) {
-            match Part::decode(bytes, &self.parts)? {
-                Part::Slot(_, record) => gone_slots.push(record.id),
-                part => state.take_out(part),
+            match Part::slot_in(bytes) {
+                Some(slot) => gone_slots.push(slot),
+                None => state.take_out(Part::decode(bytes, &self.parts)?),
             }
         }
         for bytes in new.without(&gone) {
-            let part = Part::decode(bytes, &parts)?;
-            if let Part::Slot(_, record) = &part {
-                new_slots.push(record.id);
-            }
-            state.put_in(part);
+            new_slots.extend(Part::slot_in(bytes));
+            state.put_in(Part::decode(bytes, &parts)?);
         }
         new_slots.sort();
         for slot in gone_slots.into_iter().filter(|slot| new_slots.binary_search(slot).is_err()) {
@@ -191,7 +188,7 @@ impl State {
             Part::Slots(slots) => {
                 _ = access.catalogue.topology.slots.release(&Vec::from_iter(slots.iter().map(|it| it.id)))
             }
-            Part::Slot(..) => unreachable!("a slot is forgotten only once no new part has overwritten it"),
+            Part::Slot(_, record) => access.catalogue.topology.slots.forget(record.id),
             Part::Doubts(doubts) => {
                 for (drive, _) in doubts {
                     access.catalogue.topology.slots.set_whole_doubt(drive, None);

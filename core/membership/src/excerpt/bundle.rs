@@ -71,6 +71,7 @@ impl Bundler {
         Self(bytes)
     }
 
+    #[inline]
     pub(super) fn push(&mut self, part: &[u8]) {
         push_length(&mut self.0, part.len());
         self.0.extend_from_slice(part);
@@ -100,7 +101,8 @@ pub(super) fn compare<'a>(old: &'a [u8], new: &'a [u8]) -> impl Iterator<Item = 
 
 /// What to send for the bundle `new` to a gateway that has the bundle `old`: a patch, unless that is no shorter.
 pub fn patch((base, old): (PartId, &[u8]), new: &Bytes) -> Bytes {
-    let mut patch = vec![PATCH];
+    let mut patch = Vec::with_capacity(new.len() / 4);
+    patch.push(PATCH);
     patch.extend(base.to_bytes());
     // The edit that is being gathered begins at this offset of `new`.
     let (mut start, mut kept, mut dropped, mut added) = (0, HEADER_BYTES, 0, 0);
@@ -140,10 +142,12 @@ pub fn unpatch<'a>(sent: Bytes, find: impl FnOnce(PartId) -> Option<&'a Bytes>) 
     Some(new.into_boxed_slice().into())
 }
 
+#[inline]
 fn push_length(bytes: &mut Vec<u8>, length: usize) {
     bytes.extend(u16::try_from(length).expect("a bundle is below 64 KiB").to_le_bytes());
 }
 
+#[inline]
 fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     Some(u16::from_le_bytes(*bytes.split_off(..2)?.first_chunk()?).into())
 }

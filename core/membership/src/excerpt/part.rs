@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fastcdc::v2020::{Chunk, FastCDC};
@@ -111,6 +111,10 @@ pub(super) enum Part {
     Doubts(Vec<(DriveId, Epoch)>),
 }
 
+/// The first bytes of those two kinds' encodings.
+const PIECE: u8 = 15;
+const SLOT: u8 = 16;
+
 /// A node's drives with these numbers, which look the same to a gateway.
 pub(super) type DriveRun = (RangeInclusive<u16>, Arc<Drive>);
 
@@ -153,13 +157,13 @@ impl Part {
 
     /// A piece must not go into a bundle, since the list of pieces names it by its own id.
     pub(super) fn is_piece(bytes: &[u8]) -> bool {
-        static EMPTY: LazyLock<Vec<u8>> = LazyLock::new(|| encoding::encode(&Part::Piece(Bytes::new())));
-        bytes.first() == EMPTY.first()
+        bytes.first() == Some(&PIECE)
     }
 
-    /// The slot of an encoded [`Self::Slot`].
-    pub(super) fn slot_in(bytes: &[u8]) -> SlotId {
-        SlotId(u32::from_be_bytes(*bytes[1..].first_chunk().expect("the part is a slot")))
+    /// `None` unless the bytes are a [`Self::Slot`].
+    #[inline]
+    pub(super) fn slot_in(bytes: &[u8]) -> Option<SlotId> {
+        Some(SlotId(u32::from_be_bytes(*bytes.strip_prefix(&[SLOT])?.first_chunk()?)))
     }
 
     pub(super) fn encode_whole(&self) -> (PartId, Bytes) {
@@ -238,4 +242,14 @@ pub(super) fn hosts_of(disk: &Disk) -> impl Iterator<Item = GatewayId> {
         disk.ownership.migration().map(|it| it.to),
     ];
     disk.ownership.records().iter().map(|it| it.host).chain(others.into_iter().flatten())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_is_known_by_its_first_byte() {
+        assert!(Part::is_piece(&Part::Piece(Bytes::new()).encode_whole().1));
+    }
 }

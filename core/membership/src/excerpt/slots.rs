@@ -25,11 +25,15 @@ const COPIES_PER_WORK: usize = 8;
 pub(super) struct SlotChanges {
     /// When each slot's record last changed.
     by_slot: Vec<Position>,
+    /// The last two of those positions.
     latest: Position,
-    /// The slots that changed then, in order, each with the end of its part in `parts`. Looking them up in order takes a
-    /// fraction of the time that it takes host by host.
-    ends: Vec<(SlotId, u32)>,
+    previous: Position,
+    /// The slots that changed at the latest, which is all that most hosts lack. Unlike `by_slot`, this fits the
+    /// processor's cache. Each word has the number of bits that are set before it.
+    words: Vec<(u64, u32)>,
+    /// Their parts, and where each ends. Looking slots up in order takes a fraction of the time that it takes host by host.
     parts: Vec<u8>,
+    ends: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -67,25 +71,40 @@ impl SlotChanges {
         slots.dedup();
         let Some(last) = slots.last() else { return };
         self.by_slot.resize(self.by_slot.len().max(last.0 as usize + 1), Position(0));
-        (self.latest, self.ends, self.parts) = (state.position, Vec::new(), Vec::new());
-        for slot in slots {
+        (self.previous, self.latest) = (self.latest, state.position);
+        (self.words, self.parts, self.ends) = (vec![(0, 0); locate(*last).0 + 1], Vec::new(), Vec::new());
+        for (nth, slot) in (0..).zip(slots) {
             self.by_slot[slot.0 as usize] = state.position;
+            let (word, bit) = locate(slot);
+            let (bits, before) = &mut self.words[word];
+            (*bits, *before) = (*bits | bit, nth - bits.count_ones());
             if state.has(BUNDLES) {
                 encode_slot(state, slot, &mut self.parts);
-                self.ends.push((slot, self.parts.len().try_into().expect("all slots take less")));
+                self.ends.push(self.parts.len().try_into().expect("all slots take less"));
             }
         }
     }
 
     fn has_changed(&self, slot: SlotId, since: Position) -> bool {
-        self.by_slot.get(slot.0 as usize).is_some_and(|&at| at > since)
+        if since >= self.previous {
+            since < self.latest && self.rank_of(slot).is_some()
+        } else {
+            self.by_slot.get(slot.0 as usize).is_some_and(|&at| at > since)
+        }
     }
 
-    /// The slot's part, if it was among the latest changes.
+    /// The slot's part, if it is among the latest changes.
     fn part_of(&self, slot: SlotId) -> Option<&[u8]> {
-        let nth = self.ends.binary_search_by_key(&slot, |&(slot, _)| slot).ok()?;
-        let start = nth.checked_sub(1).map_or(0, |before| self.ends[before].1);
-        Some(&self.parts[start as usize..self.ends[nth].1 as usize])
+        let nth = self.rank_of(slot)?;
+        let start = nth.checked_sub(1).map_or(0, |before| self.ends[before]);
+        Some(&self.parts[start as usize..self.ends[nth] as usize])
+    }
+
+    /// How many of the latest changes come before this slot, if it is one of them.
+    fn rank_of(&self, slot: SlotId) -> Option<usize> {
+        let (word, bit) = locate(slot);
+        let &(bits, before) = self.words.get(word).filter(|(bits, _)| bits & bit != 0)?;
+        Some((before + (bits & (bit - 1)).count_ones()) as usize)
     }
 }
 
@@ -155,13 +174,12 @@ impl Page {
     /// Copies the unchanged slots from the last bundle. Looking a slot up in the state takes many times as long.
     fn bundle(&self, state: &State, changes: &SlotChanges, work: &mut usize) -> (PartId, Bytes) {
         let (old, at) = self.encoded.as_ref().map_or((&[][..], Position(0)), |it| (&it.bytes, it.at));
-        let mut old = parts_in(old).map(|part| (Part::slot_in(part), part)).peekable();
-        let (mut bundler, mut buffer) =
-            (Bundler::new(self.place, self.slots.len() * BYTES_PER_SLOT), Vec::new());
+        let mut bundler = Bundler::new(self.place, self.slots.len() * BYTES_PER_SLOT);
+        let (mut old, mut buffer) = (parts_in(old).peekable(), Vec::new());
         for &slot in &self.slots {
-            while old.next_if(|&(other, _)| other < slot).is_some() {}
-            let kept = old.next_if(|&(other, _)| other == slot).filter(|_| !changes.has_changed(slot, at));
-            if let Some((_, kept)) = kept {
+            while old.next_if(|part| Part::slot_in(part) < Some(slot)).is_some() {}
+            let kept = old.next_if(|part| Part::slot_in(part) == Some(slot));
+            if let Some(kept) = kept.filter(|_| !changes.has_changed(slot, at)) {
                 bundler.push(kept);
             } else {
                 let part = changes.part_of(slot).unwrap_or_else(|| {
@@ -191,11 +209,11 @@ fn encode_slot(state: &State, slot: SlotId, bytes: &mut Vec<u8>) {
 fn union_of<'a>(disks: impl Iterator<Item = &'a [SlotId]>) -> Vec<SlotId> {
     let mut words = Vec::<u64>::new();
     for slot in disks.flatten() {
-        let word = (slot.0 / u64::BITS) as usize;
+        let (word, bit) = locate(*slot);
         if word >= words.len() {
             words.resize(word + 1, 0);
         }
-        words[word] |= 1 << (slot.0 % u64::BITS);
+        words[word] |= bit;
     }
     let mut slots = Vec::new();
     for (first, mut word) in (0..).step_by(u64::BITS as usize).zip(words) {
@@ -205,4 +223,9 @@ fn union_of<'a>(disks: impl Iterator<Item = &'a [SlotId]>) -> Vec<SlotId> {
         }
     }
     slots
+}
+
+/// The slot's word in a set of bits, and its bit there.
+fn locate(slot: SlotId) -> (usize, u64) {
+    ((slot.0 / u64::BITS) as usize, 1 << (slot.0 % u64::BITS))
 }
