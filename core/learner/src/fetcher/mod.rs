@@ -101,8 +101,10 @@ impl Fetcher {
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.urgent.as_ref().is_some_and(|urgent| urgent.covers(now, wanted)) {
             let hint = hint.filter(|&hint| Some(hint) != self.me);
-            let due = self.urgent.as_ref().map_or(Time::NEVER, UrgentFetch::first_due).min(now + self.head_start);
-            self.urgent = Some(UrgentFetch::new(now, wanted, hint).with_patience(self.patience).not_before(due));
+            let due =
+                self.urgent.as_ref().map_or(Time::NEVER, UrgentFetch::first_due).min(now + self.head_start);
+            self.urgent =
+                Some(UrgentFetch::new(now, wanted, hint).with_patience(self.patience).not_before(due));
         }
     }
 
