@@ -25,9 +25,9 @@ const COST_PER_BYTE: Duration = Duration::from_nanos(40);
 const MAX_DEBT: Duration = Duration::from_secs(1);
 /// A push for which no I/O waits stops at this debt already, so that an epoch finds credit left.
 const MAX_DEBT_WITHOUT_HURRY: Duration = Duration::from_millis(250);
-/// Readers are served in the order of their debts. A new one costs a hundred times as much as an epoch does, and when a
-/// voter dies many come at once. So each begins with this debt, and the others' epochs go ahead of it.
-const FIRST_DEBT: Duration = Duration::from_millis(100);
+/// Readers are served in the order of their debts. A first excerpt costs many times as much as an epoch does, and when a
+/// voter dies many need one at once. So it is queued as if its reader had this debt, and the others' epochs go ahead.
+const DEBT_OF_NEW_READERS: Duration = Duration::from_millis(100);
 /// Looking at a proposal or at a part's id is charged as this many bytes.
 const BYTES_PER_LOOK: usize = 8;
 /// After this much work the feeder pauses, so that the driver sends what it has and hears the other voters.
@@ -69,6 +69,8 @@ struct Reader {
     until: Time,
     /// By then it has paid for the work so far.
     paid_at: Time,
+    /// Until its first excerpt is cut, it comes after the readers that have paid by then.
+    queued_behind: Time,
 }
 
 impl Feeder {
@@ -78,7 +80,7 @@ impl Feeder {
     }
 
     pub(crate) fn ask(&mut self, now: Time, gateway: GatewayId, mut request: ExcerptRequest) {
-        let new = || Reader { paid_at: now + FIRST_DEBT, ..Reader::default() };
+        let new = || Reader { queued_behind: now + DEBT_OF_NEW_READERS, ..Reader::default() };
         let reader = self.readers.entry(gateway).or_insert_with(new);
         request.subjects.truncate(ExcerptRequest::MAX_SUBJECTS);
         reader.awaited = request.awaited.drain(..).take(MAX_IN_FLIGHT).collect();
@@ -86,13 +88,15 @@ impl Feeder {
         reader.request = ExcerptRequest { parts: mem::take(&mut reader.request.parts), ..request };
         reader.until = now + SUBSCRIPTION_TIMEOUT;
         self.sweep_at = self.sweep_at.min(reader.until);
-        self.push_to(gateway, true);
+        self.push_to(now, gateway, true);
     }
 
-    pub(crate) fn push_to(&mut self, gateway: GatewayId, is_urgent: bool) {
+    pub(crate) fn push_to(&mut self, now: Time, gateway: GatewayId, is_urgent: bool) {
         let Some(reader) = self.readers.get_mut(&gateway) else { return };
-        let credit = if is_urgent { MAX_DEBT } else { MAX_DEBT_WITHOUT_HURRY };
-        let turn = Time::ZERO + (reader.paid_at - Time::ZERO).saturating_sub(credit);
+        let must_wait = !is_urgent && reader.paid_at > now + MAX_DEBT_WITHOUT_HURRY;
+        let credit = if must_wait { MAX_DEBT_WITHOUT_HURRY } else { MAX_DEBT };
+        let turn =
+            Time::ZERO + (reader.paid_at.max(reader.queued_behind) - Time::ZERO).saturating_sub(credit);
         if reader.turn.is_none_or(|earlier| turn < earlier) {
             if let Some(earlier) = reader.turn.replace(turn) {
                 self.due.remove(&(earlier, gateway));
@@ -171,9 +175,10 @@ impl Feeder {
             let (cut, cutting) = cutter.cut(gateway, &reader.request.subjects);
             let Some(cut) = cut else {
                 reader.charge(now, cutting);
-                self.push_to(gateway, true);
+                self.push_to(now, gateway, true);
                 return cutting;
             };
+            reader.queued_behind = Time::ZERO;
             (excerpt.contents, work) = (reader.contents(&cut, self.batch_bytes), cutting);
             (reader.request.position, reader.request.epoch) = (state.position(), state.epoch());
             for (&position, refusals) in self.refusals.range(position.next()..) {
