@@ -38,10 +38,12 @@ So the limit is about 50 ms. The steps are longer here because all handshakes an
 | knocks | 168, 547; 110, 441; 181, 419 ¹ | 167, 796; 217, 697; 209, 512 ¹ | |
 | and the shorter gap | | 170, 450; 254, 655; and 207, 448 after a cut of 60 s | |
 | and no hold | 235, 410; 164, 355; 221, 384 | 227, 561; 224, 391; 261, 356 | 125, 217; 121, 217; 137, 195 |
+| and others' changes to the floors' checks (ce7bf879) | 229, 525; 183, 465; 201, 466 | 243, 519; 215, 604; 245, 464; and 184, 378 after a cut of 60 s | |
 
 ¹ From the end of the filter's call, so up to 40 ms too short.
 
-The rows were not run in turn, except for the last column. **With 128 guests the last of them misses 300 ms on these cores.** Its time goes into the table's last step.
+The rows were not run in turn, except for the last column. **With 128 guests the last of them misses 300 ms on these cores.** The four cores were 99% busy until then, in two further runs.
+Of their 2.4 and 2.8 s, the 28 nodes' control threads took 0.5 and 0.6, their drives 0.6, and their other threads, which shake hands, 0.7. So these runs cannot show what hosts of their own would take.
 
 ### Options for noticing
 
@@ -67,5 +69,26 @@ Two waits still grow with the cluster. A barrier's push waits up to 0.3 ms for e
 
 ## During the cut: a tunnel
 
+**It is modelled and designed, and not built.** It was to follow the other goals for speed. `a_guest_does_not_wait_for_a_cut_while_other_nodes_reach_both_sides` is its expected failure.
+
 A node that reaches another node which reaches the grantors could keep its lease. `tools/model/src/silence.rs` has that relay, which keeps answers for any time or dies with them. The three promises hold for a million seeds, with and without pledges.
 They break if the relay answers in its own words, if a relayed answer counts without its log, or if a relay can lead to a copy of the grantors. So the two ends must make their own handshake, for both lanes, and each must be the process that the other's log has.
+
+The smallest design that we found has these parts. None was tried.
+
+| Part | Design | Why |
+| --- | --- | --- |
+| The trigger | A listener is lost: it has left a heartbeat and then a knock unanswered, as most grantors have. | Grantors that are only overloaded answer knocks, and so get no further handshakes. |
+| The relay | Any present node that is not lost, and another for each listener. One that brings no answer is replaced, after 100 ms and then twice as long. | A relay that dies takes only a minority of the answers along. |
+| The hop | The TLS hello names the listener and its session. The relay passes that hello and all later bytes on, and makes no handshake of its own. | A link keeps one TLS session. The handshake covers the hello, so the relay can change neither name. |
+| Whom a relay serves | A member's logged session at its recorded address, towards a listener's logged session. It bounds the tunnels of each asker and of all. | That is the address rule's proof. A node behind address translation gets no tunnel. |
+| The far end | It refuses a hello for another session than its own. In place of the call back, it compares the asker's session with its log. | A copy has another session, at either end. |
+| Losses | A tunnel's end is always unexplained. | A dead relay's refusal must not pass for the listener's. |
+| The way back | A knock at one tunnelled listener in each heartbeat interval. | No burst of handshakes. |
+| Old programs | It is a feature of format 5. | No relay or listener of 0.4.0 ever sees such a hello. |
+
+Each message must take one route only, since a revert check that is answered twice can hide a clock's lost time. Both lanes must share the relay, or a node could have its heartbeats answered and never get the log.
+The simulator's interceptions should hold a message on any route, and only its link faults apply to each hop. Stories that cut a node off then keep their meaning.
+
+**It would not end every stall.** A request that needs a revert check in the first moments waits until the tunnel is open, which is 200 ms with today's patience. Where all nodes are grantors, only a gateway could relay.
+A filter that refuses connections answers knocks, and so causes no tunnel. And a node that reaches only its relay would stay present, until [the probes](culprits.md) find it cut off.
