@@ -25,6 +25,7 @@ What is open in the product, or remains of a fix, is also [a known issue](../../
 
 ## Open in part
 
+- [Thousands of disks that closed at once stalled other guests](thousands-of-disks-at-once.md)
 - [`disk apply` took the diff of another image of Ceph](diff-of-another-ceph-image.md)
 - [A new key lifted an admin's limit](new-key-lifts-an-admin-s-limit.md)
 - [A node of 0.2.0 that returned after the format's rise raised a false alarm, or never stopped](old-node-returns-after-the-rise.md)

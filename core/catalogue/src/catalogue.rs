@@ -62,7 +62,14 @@ impl Catalogue {
     /// The disks that were created, changed or removed since `earlier`. It costs in proportion to the change if one state
     /// was derived from the other.
     pub fn disks_changed_since(&self, earlier: &Catalogue) -> Vec<DiskId> {
-        self.disks.changed_since(&earlier.disks)
+        self.disks.changed_since(&earlier.disks).collect()
+    }
+
+    /// The same, unless there are more than `most`. One entry can change thousands, and a thread that guests wait for then
+    /// does better to look at all that it has itself.
+    pub fn few_disks_changed_since(&self, earlier: &Catalogue, most: usize) -> Option<Vec<DiskId>> {
+        let changed = Vec::from_iter(self.disks.changed_since(&earlier.disks).take(most + 1));
+        (changed.len() <= most).then_some(changed)
     }
 
     pub fn disk_named(&self, name: &str) -> Option<&Disk> {

@@ -58,13 +58,19 @@ impl Catalogue {
         if watches_losses { Floor::MAX_SHARED.saturating_sub(taken.sum()) } else { 0 }
     }
 
-    pub fn has_other_floors_than(&self, earlier: &Self) -> bool {
-        self.floors.diff(&earlier.floors).next().is_some()
-    }
-
     /// The objects that may store a damaged copy of a logged floor's first block.
     pub fn objects_under_floors(&self) -> impl Iterator<Item = ObjectId> {
-        self.floors.values().flatten().flat_map(move |(layer, floor)| {
+        self.floors.values().flat_map(|floors| self.objects_under(floors))
+    }
+
+    /// The same, of the disks whose floors have changed since `earlier`.
+    pub fn objects_under_new_floors(&self, earlier: &Self) -> impl Iterator<Item = ObjectId> {
+        let changed = paddock_state_base::changed_keys(&earlier.floors, &self.floors);
+        changed.filter_map(|disk| self.floors.get(&disk)).flat_map(|floors| self.objects_under(floors))
+    }
+
+    fn objects_under(&self, floors: &LoggedFloors) -> impl Iterator<Item = ObjectId> {
+        floors.iter().flat_map(move |(layer, floor)| {
             let index = u32::try_from(floor.blocks.start / u64::from(OBJECT_BLOCKS)).ok().map(ObjectIndex);
             let layers = self.resolve_layer(*layer).into_iter().flat_map(|top| self.all_layers_under(top));
             layers.filter_map(move |layer| {

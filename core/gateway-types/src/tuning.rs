@@ -52,6 +52,8 @@ pub struct Tuning {
     pub floor_check_reads: usize,
     /// Beyond this many batches of floors in doubt, over all disks, the oldest are forgotten, unless they are owed a check.
     pub batches_in_doubt: usize,
+    /// So many of the disks that are being opened, sealed or closed are looked at in one turn, unless their records change.
+    pub disks_per_slice: usize,
     /// A block status or a discard that is longer than this lists its slots, so as to skip the objects that do not exist.
     pub unlisted_bytes: u32,
     /// A larger read is cut into pieces, which overlap on the drives and the links, and use several replicas.
@@ -88,6 +90,7 @@ impl Default for Tuning {
             reconciliation_help_delay: Duration::from_secs(10),
             floor_check_reads: 16,
             batches_in_doubt: 1024,
+            disks_per_slice: 32,
             unlisted_bytes: 64 << 20,
             read_piece_blocks: 64,
             base_reads_for_head_start: 6,

@@ -19,6 +19,9 @@ const MAX_HELD_BACK: usize = MAX_IN_FLIGHT - 16;
 /// How many it sends ahead after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
 /// abandons. Those that the leader may hold back do not count.
 const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
+/// A retry repeats this many overdue proposals, and one more for each that the log has shown since the last retry. When
+/// all gateways close their disks at once, the voters would otherwise spend their time on repeats of what waits there.
+const REPEATS_PER_RETRY: usize = 64;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -33,6 +36,9 @@ pub(crate) struct Proposer {
     retry_timeout: Duration,
     retry_at: Time,
     retries: usize,
+    /// When the last retry left overdue proposals out, if it did.
+    cut_short_at: Option<Time>,
+    ordered_since_retry: usize,
 }
 
 /// Proposals for one voter.
@@ -54,6 +60,8 @@ impl Proposer {
             retry_timeout: MIN_RETRY_TIMEOUT,
             retry_at: Time::NEVER,
             retries: 0,
+            cut_short_at: None,
+            ordered_since_retry: 0,
         }
     }
 
@@ -83,6 +91,7 @@ impl Proposer {
         let was_open = self.sent.get(id).is_some_and(|(_, sent)| sent == event);
         if was_open {
             self.sent.remove(id);
+            self.ordered_since_retry += 1;
             self.open.remove(&checksum(event));
             if std::mem::replace(&mut self.retry_timeout, MIN_RETRY_TIMEOUT) != MIN_RETRY_TIMEOUT {
                 self.plan_retry();
@@ -90,6 +99,7 @@ impl Proposer {
         }
         if self.sent.is_empty() {
             (self.retry_at, self.retries) = (Time::NEVER, 0);
+            (self.cut_short_at, self.ordered_since_retry) = (None, 0);
         }
         was_open
     }
@@ -148,9 +158,15 @@ impl Proposer {
     pub(crate) fn poll(&mut self, now: Time) -> Vec<Batch> {
         let mut late = Vec::new();
         if now >= self.retry_at {
-            for (&id, (at, event)) in
-                self.sent.iter_mut().filter(|(_, (at, _))| now - *at >= self.retry_timeout)
-            {
+            let mut overdue =
+                Vec::from_iter(self.sent.iter_mut().filter(|(_, (at, _))| now - *at >= self.retry_timeout));
+            let most = REPEATS_PER_RETRY + std::mem::take(&mut self.ordered_since_retry);
+            self.cut_short_at = (overdue.len() > most).then_some(now);
+            // Those that the leader holds back must not take every turn.
+            overdue.sort_by_key(|(_, (at, _))| *at);
+            overdue.truncate(most);
+            overdue.sort_by_key(|&(&id, _)| id);
+            for (&id, (at, event)) in overdue {
                 *at = now;
                 late.push(Proposal { id, event: event.clone() });
             }
@@ -182,8 +198,8 @@ impl Proposer {
     }
 
     fn plan_retry(&mut self) {
-        self.retry_at =
-            self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
+        let since = self.sent.values().map(|&(at, _)| at).min().map(|it| self.cut_short_at.unwrap_or(it));
+        self.retry_at = since.map_or(Time::NEVER, |since| since + self.retry_timeout);
     }
 
     /// Takes the oldest of the unsent proposals that there is room for in flight. The others overtake those that may be
@@ -283,6 +299,26 @@ mod tests {
         assert_eq!(first.len(), IN_FLIGHT_AFTER_SNAPSHOT);
         assert!(first.iter().all(|proposal| proposer.ordered(proposal)));
         assert_eq!(poll(&mut proposer).len(), 300 - first.len());
+    }
+
+    #[test]
+    fn a_slow_log_gets_no_more_repeats_of_ten_times_the_proposals_and_lost_ones_are_all_repeated() {
+        for count in [100, 1000] {
+            let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+            for _ in 0..count {
+                proposer.propose(Proposal { id: ids.draw(), event: Event::Barrier });
+            }
+            proposer.poll(Time::ZERO);
+            let retry = |proposer: &mut Proposer| proposer.poll(proposer.deadline()).remove(0).proposals;
+            assert!((0..10).all(|_| retry(&mut proposer).len() <= REPEATS_PER_RETRY));
+
+            for _ in 0..6 {
+                if proposer.deadline() != Time::NEVER {
+                    assert!(retry(&mut proposer).iter().all(|proposal| proposer.ordered(proposal)));
+                }
+            }
+            assert_eq!(proposer.in_flight(), []);
+        }
     }
 
     /// The case of seed 4016170: both went to a voter that was paused.

@@ -13,6 +13,8 @@ pub struct Counters {
     pub resync_task_steps: u64,
     /// How often a held request has been tried again.
     pub held_request_tries: u64,
+    /// How many slots the drive has looked at for its rejoins and for lost hints.
+    pub reviewed_slots: u64,
     /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,
@@ -36,6 +38,7 @@ impl std::ops::AddAssign for Counters {
             resync_received_bytes: ResyncBytes { catch_up, repair, moves },
             resync_task_steps,
             held_request_tries,
+            reviewed_slots,
             damaged_blocks,
             scrubbed_bytes,
         } = other;
@@ -48,6 +51,7 @@ impl std::ops::AddAssign for Counters {
         self.resync_received_bytes.moves += moves;
         self.resync_task_steps += resync_task_steps;
         self.held_request_tries += held_request_tries;
+        self.reviewed_slots += reviewed_slots;
         self.damaged_blocks += damaged_blocks;
         self.scrubbed_bytes += scrubbed_bytes;
     }

@@ -20,9 +20,6 @@ use crate::job::Job;
 use crate::merger::Merger;
 use crate::resync::Resync;
 
-/// A search runs in slices, with pauses between them so that guest I/O is not held up.
-const SLOTS_PER_SLICE: usize = 128;
-const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Most events free nothing, so the pause between two searches grows with the number of slots searched.
 const REST_PER_SLOT: Duration = Duration::from_millis(2);
 const MAX_REST: Duration = Duration::from_secs(4);
@@ -31,8 +28,8 @@ const MAX_REST: Duration = Duration::from_secs(4);
 pub(crate) struct Reclaim {
     /// The slots that the current search has yet to examine.
     slots: Vec<SlotId>,
-    /// What the next search is to examine: every slot after an epoch, and otherwise those of revised and removed disks.
-    has_new_epoch: bool,
+    /// What the next search is to examine: every slot after an epoch or a large change, and otherwise those of revised and removed disks.
+    searches_all: bool,
     changed: BTreeSet<SlotId>,
     /// The old copies that wait for the slot's holders. Any entry may end that wait.
     old_copies: BTreeSet<SlotId>,
@@ -43,15 +40,13 @@ pub(crate) struct Reclaim {
 
 impl Reclaim {
     pub(crate) fn install(&mut self, cx: &Context<impl BlockStore>, earlier: &State) {
-        self.has_new_epoch |= earlier.epoch() != cx.view.epoch();
+        self.searches_all |= earlier.epoch() != cx.view.epoch();
         self.changed.extend(mem::take(&mut self.old_copies));
-        for id in cx.view.disks_changed_since(earlier) {
-            if let Some(was) = earlier.disk(id)
-                && cx.view.disk(id).is_none_or(|disk| disk.history.revision != was.history.revision)
-            {
-                self.changed
-                    .extend(was.slots().into_iter().filter(|&slot| cx.store.assignment(slot).is_some()));
-            }
+        if !self.searches_all {
+            let slots = slots_of_revised_disks(cx, earlier);
+            self.searches_all = slots.is_none();
+            self.changed
+                .extend(slots.into_iter().flatten().filter(|&slot| cx.store.assignment(slot).is_some()));
         }
         self.due = self.due.or_else(|| self.next_search(cx));
     }
@@ -85,16 +80,20 @@ impl Reclaim {
     fn search(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
         if self.slots.is_empty() {
             self.slots = mem::take(&mut self.changed).into_iter().collect();
-            if mem::take(&mut self.has_new_epoch) {
+            if mem::take(&mut self.searches_all) {
                 self.slots = cx.store.slots().map(|(slot, _)| slot).collect();
             }
             let slots = u32::try_from(self.slots.len()).unwrap_or(u32::MAX);
             self.rest_until = cx.now + MAX_REST.min(REST_PER_SLOT * slots);
         }
-        for slot in self.slots.split_off(self.slots.len().saturating_sub(SLOTS_PER_SLICE)) {
+        for slot in self.slots.split_off(self.slots.len().saturating_sub(cx.tuning.slots_per_slice)) {
             self.examine(cx, resync, slot);
         }
-        self.due = if self.slots.is_empty() { self.next_search(cx) } else { Some(cx.now + SLICE_INTERVAL) };
+        self.due = if self.slots.is_empty() {
+            self.next_search(cx)
+        } else {
+            Some(cx.now + cx.tuning.slice_interval)
+        };
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -103,7 +102,7 @@ impl Reclaim {
     }
 
     fn needs_another_search(&self) -> bool {
-        self.has_new_epoch || !self.changed.is_empty()
+        self.searches_all || !self.changed.is_empty()
     }
 
     fn next_search(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
@@ -139,6 +138,23 @@ impl Reclaim {
             }
         }
     }
+}
+
+/// The slots of the disks that were revised or removed since the `earlier` state. `None` if finding them takes more than a
+/// slice, as when thousands of disks are opened at once.
+fn slots_of_revised_disks(cx: &Context<impl BlockStore>, earlier: &State) -> Option<Vec<SlotId>> {
+    let (mut slots, most) = (Vec::new(), cx.tuning.slots_per_slice);
+    for id in cx.view.few_disks_changed_since(earlier, most)? {
+        if let Some(was) = earlier.disk(id)
+            && cx.view.disk(id).is_none_or(|disk| disk.history.revision != was.history.revision)
+        {
+            if slots.len() > most {
+                return None;
+            }
+            slots.extend(was.slots());
+        }
+    }
+    Some(slots)
 }
 
 /// If three other drives hold the slot as an old copy's deletion needs, the epoch in which the last was assigned.

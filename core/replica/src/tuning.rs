@@ -56,6 +56,9 @@ pub struct Tuning {
     /// A background scrub takes at most this long for the whole store, and rests between passes.
     pub scrub_period: Duration,
     pub scrub_rest: Duration,
+    /// Work for many slots or disks is done in slices of about so many, and requests are served in between.
+    pub slots_per_slice: usize,
+    pub slice_interval: Duration,
     /// How soon after an event the store is searched for what can be freed.
     pub reclaim_delay: Duration,
     /// The pause after merging an object of an alias, while guests are being served and there is ample space.
@@ -97,6 +100,8 @@ impl Default for Tuning {
             anti_entropy_rest: Duration::from_secs(20),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_rest: Duration::from_secs(600),
+            slots_per_slice: 256,
+            slice_interval: Duration::from_millis(2),
             reclaim_delay: Duration::from_millis(500),
             merge_gap: Duration::from_millis(3),
         }

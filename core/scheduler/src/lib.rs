@@ -142,13 +142,17 @@ impl<T> Scheduler<T> {
         flow.map_or(Duration::ZERO, |flow| self.flows[flow.0].rate_limiter.take_time_held(now))
     }
 
-    /// Takes in the disks' current limits.
-    pub fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Option<Limits>) {
-        for (key, flow) in &mut self.flows {
-            if limits_of(&flow.export).is_some_and(|limits| flow.rate_limiter.set(now, limits)) {
-                self.timers.insert((now, FlowId(key)));
-            }
+    /// Takes in the export's current limits.
+    pub fn follow(&mut self, now: Time, export: &str, limits: impl FnOnce() -> Option<Limits>) {
+        if let Some(&id) = self.by_export.get(export)
+            && limits().is_some_and(|limits| self.flows[id.0].rate_limiter.set(now, limits))
+        {
+            self.timers.insert((now, id));
         }
+    }
+
+    pub fn exports(&self) -> impl Iterator<Item = &String> {
+        self.by_export.keys()
     }
 
     /// Notes that a request of this weight has arrived, and returns its class.

@@ -18,11 +18,15 @@ use crate::{Process, WorkerPool, keys};
 
 /// How soon a new client's process is watched, and a fate that the state does not show yet is reported again.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+/// Each repeat of a process's end waits twice as long as the last, up to this. When thousands end at once the log takes
+/// seconds to show them all, and repeats at every review would keep the workers and the log busy meanwhile.
+const MAX_REPEAT_GAP: Duration = Duration::from_secs(4);
 
 /// Also sees to it that each disk which is attached without a client has a worker, and that a forced quorum is dated. Never returns.
 pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
     let (mut watched, mut watched_as_of) = (Vec::new(), Position(0));
     let (mut waits, mut awaited) = (JoinSet::new(), BTreeMap::<Process, AbortHandle>::new());
+    let mut delays = BTreeMap::<Process, Duration>::new();
     loop {
         let view = pool.view();
         if view.position() != watched_as_of {
@@ -39,24 +43,28 @@ pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
             wait.abort();
         }
         report(pool, watched.iter().filter(|it| it.key.process().is_none_or(|it| !processes.contains(&it))));
+        delays.retain(|process, _| processes.contains(process));
         for process in processes {
-            awaited.entry(process).or_insert_with(|| waits.spawn(await_end(process)));
+            let delay = delays.get(&process).copied().unwrap_or_default();
+            awaited.entry(process).or_insert_with(|| waits.spawn(await_end(process, delay)));
         }
         let review_at = tokio::time::Instant::now() + REVIEW_INTERVAL;
         while let Ok(Some(ended)) = tokio::time::timeout_at(review_at, waits.join_next()).await {
-            report(
-                pool,
-                watched
-                    .iter()
-                    .filter(|it| ended.as_ref().is_ok_and(|&ended| it.key.process() == Some(ended))),
-            );
+            let Ok(ended) = ended else { continue };
+            if report(pool, watched.iter().filter(|it| it.key.process() == Some(ended))) {
+                let delay = delays.entry(ended).or_default();
+                *delay = (*delay * 2).clamp(REVIEW_INTERVAL, MAX_REPEAT_GAP);
+            }
         }
         tokio::time::sleep_until(review_at).await;
     }
 }
 
-/// Returns at once if the process cannot be watched now.
-async fn await_end(process: Process) -> Process {
+/// Looks only after the `delay`, and then returns at once if the process cannot be watched.
+async fn await_end(process: Process, delay: Duration) -> Process {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
     let Ok(Some(descriptor)) = keys::open(process) else { return process };
     // SAFETY: an owned descriptor stays open, and the same, until the registration drops it.
     #[expect(unsafe_code, reason = "Tokio has no safe way to wait for a process that is no child")]
@@ -67,12 +75,14 @@ async fn await_end(process: Process) -> Process {
     process
 }
 
-/// Tells the workers of those keys whose fate the state has yet to show.
-pub(crate) fn report<'a>(pool: &WorkerPool, watched: impl IntoIterator<Item = &'a WatchedKey>) {
+/// Tells the workers of those keys whose fate the state has yet to show. Returns whether one of them has ended.
+pub(crate) fn report<'a>(pool: &WorkerPool, watched: impl IntoIterator<Item = &'a WatchedKey>) -> bool {
+    let mut fates = BTreeMap::new();
     for WatchedKey { export, key, is_attached } in watched {
-        let fate = keys::fate_of(*key);
+        let fate = *fates.entry(key.process()).or_insert_with(|| keys::fate_of(*key));
         if !key.may_reconnect() || fate == Fate::Ended || (fate == Fate::OfAnotherBoot && *is_attached) {
             pool.review_fates(export.clone());
         }
     }
+    fates.values().any(|&fate| fate == Fate::Ended)
 }

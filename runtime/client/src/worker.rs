@@ -184,10 +184,9 @@ impl Worker {
         // The view is read after the commands, so it is at least as new as the view in which a front end
         // found the disk that it asks to open.
         if let Some(view) = self.views.changed() {
-            self.core.install(now, view.clone());
-            let view = view.into();
-            self.clients.announce_outside_reads(&view);
-            self.clients.announce_growth(now, &mut self.core, &view);
+            for export in self.core.install(now, view) {
+                self.clients.announce(now, &mut self.core, &export);
+            }
         }
         for command in commands {
             match command {

@@ -90,6 +90,7 @@ impl<M: ControlMachine> ControlThread<M> {
             if let Some(stop) = stop {
                 return Ok(stop);
             }
+            self.plane.views.free_retired();
             let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
             for input in inputs {
                 self.handle_input(now, input);

@@ -18,6 +18,9 @@ const MAX_TIMED_EPOCHS: usize = 1024;
 #[derive(Default)]
 pub struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
+    /// Earlier views that another thread may still have. Whoever drops one last frees all that has changed since, which
+    /// takes tens of milliseconds after a large entry. That must not be a thread that guests wait for.
+    retired: Mutex<Vec<Arc<View>>>,
     /// Counts beside the latest view, which there may not be yet, and which a revoked node may have sent.
     revoked_nodes: Arc<RevokedNodes>,
     /// The addresses at which the operator says that there are nodes.
@@ -61,8 +64,12 @@ impl Views {
         for subscriber in idle {
             (subscriber.wake)();
         }
-        // Freeing a view can take long, so no reader should wait for it.
-        drop(previous);
+        self.retired.lock().expect("a panic stops the process").extend(previous);
+    }
+
+    /// Frees the earlier views that no other thread has any more. Call this in each turn of the thread that installs them.
+    pub fn free_retired(&self) {
+        self.retired.lock().expect("a panic stops the process").retain(|view| Arc::strong_count(view) > 1);
     }
 
     pub fn set_former_addresses(&self, addresses: BTreeSet<String>) {
@@ -195,6 +202,22 @@ mod tests {
     use paddock_membership::{Settings, State};
 
     use super::*;
+
+    #[test]
+    fn an_earlier_view_is_freed_by_the_thread_that_installs_and_not_by_its_last_reader() {
+        let (views, new_view) =
+            (Views::default(), || Arc::new(View::new(State::genesis(Settings::default()))));
+        views.install(new_view());
+        let read = views.latest().unwrap();
+        let earlier = Arc::downgrade(&read);
+        views.install(new_view());
+        views.free_retired();
+
+        drop(read);
+        assert_eq!(earlier.strong_count(), 1);
+        views.free_retired();
+        assert_eq!(earlier.strong_count(), 0);
+    }
 
     #[test]
     fn once_one_subscriber_can_act_on_a_view_every_subscription_has_it() {

@@ -108,6 +108,15 @@ impl Owners {
         self.revocations.get(name).map_or(&[], Vec::as_slice)
     }
 
+    /// The exports whose revocations differ from the `earlier` ones.
+    pub fn revocations_changed_since(&self, earlier: &Self) -> impl Iterator<Item = String> {
+        paddock_state_base::changed_keys(&earlier.revocations, &self.revocations)
+    }
+
+    pub fn has_other_readers_than(&self, earlier: &Self, host: GatewayId) -> bool {
+        self.readers.get(&host) != earlier.readers.get(&host)
+    }
+
     /// Whether the host can attach no new key to a disk of this name until an operator readmits it.
     pub fn is_barred(&self, name: &str, host: GatewayId) -> bool {
         self.bars.get(name).is_some_and(|hosts| hosts.contains_key(&host))

@@ -87,8 +87,8 @@ impl Disks {
         self.attached.extend(attachment.map(|it| (it.gateway, id)));
     }
 
-    pub(crate) fn changed_since(&self, earlier: &Self) -> Vec<DiskId> {
-        changed_keys(&earlier.by_id, &self.by_id).collect()
+    pub(crate) fn changed_since(&self, earlier: &Self) -> impl Iterator<Item = DiskId> {
+        changed_keys(&earlier.by_id, &self.by_id)
     }
 
     /// Call this after a change to the disk's history.

@@ -91,6 +91,7 @@ impl Gateway {
             },
         );
         admissions_of(&mut self.admissions, &mut self.cx, export).connect(client, key, base, arrival);
+        self.unsteady_exports.note(export);
     }
 
     /// What an admitted client that has named a base must ask [`Io::Changes`](paddock_gateway_types::Io::Changes) for.
@@ -205,6 +206,7 @@ impl Gateway {
     /// That waits until the view covers the name. Before then, a key or its revocation would seem to be gone.
     pub(super) fn review_admissions(&mut self, name: &str) {
         let Some(admissions) = self.admissions.get_mut(name) else { return };
+        self.unsteady_exports.note(name);
         if !self.cx.view.covers_export(name) || !self.cx.view.has(paddock_membership::DISK_SERVICE) {
             if admissions.is_blank() {
                 self.drop_admissions(name);
@@ -269,6 +271,7 @@ impl Gateway {
         else {
             return;
         };
+        self.unsteady_exports.note(name);
         let is_quiesced = self.cx.view.disk_named(name).is_none_or(|disk| {
             let is_running = || self.operations.has_guest_write(disk.id);
             self.disks.get(&disk.id).is_none_or(|attachment| attachment.is_quiesced_for_clients(is_running))
@@ -282,7 +285,9 @@ impl Gateway {
     }
 
     fn drop_admissions(&mut self, name: &str) {
-        self.admissions.remove(name);
+        if let Some((name, _)) = self.admissions.remove_entry(name) {
+            self.unsteady_exports.forget(&name);
+        }
         self.cx.out.extend(Subject::of_export(name).map(Output::Release));
     }
 

@@ -20,10 +20,12 @@
 //! | `bundle` | Encodes bundles and patches. |
 //! | `assembly` | Puts a gateway's state together from them. |
 //! | `questions` | Has the type [`Excerpt`], through which a gateway's code can ask only what an excerpt knows. |
+//! | `changes` | Says which disks and exports differ between two states. |
 //! | `check` | Compares an excerpt's answers with the whole state's. |
 
 mod assembly;
 mod bundle;
+mod changes;
 mod check;
 mod common;
 mod cutter;
@@ -43,6 +45,7 @@ use crate::State;
 
 pub use self::assembly::Assembly;
 pub use self::bundle::{Place, patch, unpatch};
+pub use self::changes::Changes;
 pub use self::cutter::{Cut, Cutter};
 pub use self::part::{PartId, Parts};
 pub use self::questions::Excerpt;

@@ -10,7 +10,7 @@ use paddock_types::{
     DiskId, DriveId, Epoch, GatewayId, Generation, LayerId, Lineage, NodeId, Position, SlotId,
 };
 
-use super::Subject;
+use super::{Changes, Subject};
 use crate::{State, View};
 
 /// The state as a gateway's code sees it. Cloning it is cheap.
@@ -35,6 +35,11 @@ impl Excerpt {
     /// The disks that were created, changed or removed since `earlier`, or that only one of the two covers.
     pub fn disks_changed_since(&self, earlier: &Self) -> Vec<DiskId> {
         self.0.disks_changed_since(&earlier.0)
+    }
+
+    /// What differs from `earlier` for this host. `None` if that may be anything, or is more than `most` disks or names.
+    pub fn changes_from(&self, earlier: &Self, host: GatewayId, most: usize) -> Option<Changes> {
+        Changes::between([&earlier.0, &self.0], host, most)
     }
 }
 

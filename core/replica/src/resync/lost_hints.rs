@@ -1,7 +1,8 @@
 //! Turns the disks whose hints may be lost into slots to repair (quorum-write rule).
 //!
 //! A gateway can have a large disk listed again and again. So these slots count against its rate limit for hints,
-//! and wait here while that is used up.
+//! and wait here while that is used up. One entry can list thousands of disks, most of which have no slot here. So they are
+//! taken in slices.
 //!
 //! A node that restarts forgets its [unheard writers](crate::unheard_writers), and its catch-up only fetches. So its
 //! peers repair the slots that they share with it, of every disk whose gateway is reported gone.
@@ -17,6 +18,12 @@ use paddock_types::{DiskId, Epoch, GatewayId, Peer, Position, SlotId, Time};
 use crate::context::Context;
 use crate::unheard_writers::unheard_writer;
 
+/// If the gateways that are gone have more disks, the drive goes by its own slots instead. After a blackout they may have all.
+const MAX_DISKS_OF_GONE_GATEWAYS: usize = 1024;
+
+/// With an epoch, only the slots of which a replica has rejoined after it need a repair.
+type Since = Option<Epoch>;
+
 #[derive(Debug)]
 pub(super) struct LostHints {
     /// The position up to which the state's list has been read.
@@ -24,17 +31,19 @@ pub(super) struct LostHints {
     /// The epoch up to which the rejoins of other nodes have been made up for.
     reviewed_epoch: Epoch,
     backlogs: BTreeMap<GatewayId, Backlog>,
+    /// The gateway that was served last. The next slice begins with the one after it.
+    last: Option<GatewayId>,
     resume_at: Time,
 }
 
 #[derive(Debug, Default)]
 struct Backlog {
-    /// With an epoch, only the slots of which a replica has rejoined after it need a repair.
-    disks: BTreeMap<DiskId, Option<Epoch>>,
-    /// The gateway has pushed disks out of the state's list, so every slot of this node needs a repair.
-    has_all_slots: bool,
-    /// What is left of the disk that was taken last.
+    disks: BTreeMap<DiskId, Since>,
+    /// The disks are not known or are too many, so every slot of this drive is looked at.
+    all_slots: Option<Since>,
+    /// What is left of the disk that was taken last, and which of those need a repair.
     slots: Vec<SlotId>,
+    since: Since,
     /// That disk. The next is the one after it, so that one which is listed all the time holds up no other.
     last: Option<DiskId>,
 }
@@ -43,7 +52,7 @@ impl LostHints {
     /// The catch-up of a rejoin stands for the hints that were lost before.
     pub(super) fn new(cx: &Context<impl BlockStore>) -> Self {
         let (reviewed, reviewed_epoch) = (cx.view.position(), cx.view.epoch());
-        Self { reviewed, reviewed_epoch, backlogs: BTreeMap::new(), resume_at: Time::ZERO }
+        Self { reviewed, reviewed_epoch, backlogs: BTreeMap::new(), last: None, resume_at: Time::ZERO }
     }
 
     /// Call this for each view.
@@ -56,12 +65,20 @@ impl LostHints {
         if cx.view.has_forgotten_lost_hints_after(reviewed)
             && let Some((_, latest)) = cx.view.lost_hints_after(reviewed).next()
         {
-            self.backlogs.entry(latest).or_default().has_all_slots = true;
+            self.backlogs.entry(latest).or_default().all_slots = Some(None);
         }
         let since = mem::replace(&mut self.reviewed_epoch, cx.view.epoch());
         if since < self.reviewed_epoch && since < cx.view.last_rejoin() {
             let gone = cx.view.gateways().filter(|(_, gateway)| !gateway.live);
-            for disk in gone.flat_map(|(gateway, _)| cx.view.disks_attached_to(gateway)) {
+            let disks =
+                gone.flat_map(|(gateway, _)| cx.view.disks_attached_to(gateway).map(move |it| (gateway, it)));
+            let disks = Vec::from_iter(disks.take(MAX_DISKS_OF_GONE_GATEWAYS + 1));
+            if let Some(&(gateway, _)) = disks.get(MAX_DISKS_OF_GONE_GATEWAYS) {
+                self.backlogs.entry(gateway).or_default().all_slots.get_or_insert(Some(since));
+                self.resume_at = cx.now;
+                return;
+            }
+            for (_, disk) in disks {
                 let Some(writer) = unheard_writer(&cx.view, disk.id) else { continue };
                 self.backlogs.entry(writer.gateway).or_default().disks.entry(disk.id).or_insert(Some(since));
                 self.resume_at = cx.now;
@@ -72,16 +89,33 @@ impl LostHints {
     /// The slots whose repair may begin now.
     pub(super) fn take_due(&mut self, cx: &mut Context<impl BlockStore>) -> Vec<SlotId> {
         let mut due = Vec::new();
-        if self.deadline() <= cx.now {
-            self.backlogs.retain(|&gateway, backlog| !backlog.take_allowed(cx, gateway, &mut due));
-            self.resume_at = cx.now + cx.tuning.retry_delay;
+        if cx.now < self.deadline() {
+            return due;
         }
+        let mut left = cx.tuning.slots_per_slice;
+        for _ in 0..self.backlogs.len() {
+            let Some(gateway) = next_after(&self.backlogs, self.last).filter(|_| left > 0) else { break };
+            self.last = Some(gateway);
+            if self
+                .backlogs
+                .get_mut(&gateway)
+                .is_some_and(|it| it.take_allowed(cx, gateway, &mut left, &mut due))
+            {
+                self.backlogs.remove(&gateway);
+            }
+        }
+        self.resume_at = cx.now + if left == 0 { cx.tuning.slice_interval } else { cx.tuning.retry_delay };
         due
     }
 
     /// About how many slots wait.
     pub(super) fn waiting(&self) -> usize {
-        self.backlogs.values().map(|backlog| backlog.disks.len() + backlog.slots.len()).sum()
+        self.backlogs
+            .values()
+            .map(|backlog| {
+                backlog.disks.len() + backlog.slots.len() + usize::from(backlog.all_slots.is_some())
+            })
+            .sum()
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -90,37 +124,51 @@ impl LostHints {
 }
 
 impl Backlog {
-    /// Moves as many slots to `due` as the gateway's rate limit allows. Returns whether that was all of them.
+    /// Moves as many slots to `due` as the gateway's rate limit allows, and looks at no more than are `left` of the slice.
+    /// Returns whether that was all of them.
     fn take_allowed(
         &mut self,
         cx: &mut Context<impl BlockStore>,
         gateway: GatewayId,
+        left: &mut usize,
         due: &mut Vec<SlotId>,
     ) -> bool {
         loop {
-            while !self.slots.is_empty() {
-                if !cx.accept_hints(Peer::Gateway(gateway), 1) {
+            while let Some(&slot) = self.slots.last() {
+                if *left == 0 {
                     return false;
                 }
-                due.extend(self.slots.pop());
+                if needs_repair(cx, slot, self.since) {
+                    if !cx.accept_hints(Peer::Gateway(gateway), 1) {
+                        return false;
+                    }
+                    due.push(slot);
+                }
+                self.slots.pop();
+                *left -= 1;
+                cx.counters.reviewed_slots += 1;
             }
-            if mem::take(&mut self.has_all_slots) {
+            if let Some(since) = self.all_slots.take() {
                 self.slots = cx.view.slots_of(cx.me).collect();
-                self.disks.clear();
+                self.since = since;
+                self.disks.retain(|_, of_disk| *of_disk < since);
                 continue;
             }
-            let after_last = self.last.map_or(Bound::Unbounded, Bound::Excluded);
-            let next =
-                self.disks.range((after_last, Bound::Unbounded)).next().or(self.disks.first_key_value());
-            let Some((&disk, _)) = next else { return true };
-            let since = self.disks.remove(&disk).flatten();
-            self.last = Some(disk);
+            let Some(disk) = next_after(&self.disks, self.last) else { return true };
+            (self.since, self.last) = (self.disks.remove(&disk).flatten(), Some(disk));
             self.slots = cx.view.disk(disk).map(Disk::slots).unwrap_or_default();
-            let is_concerned = |drive| cx.view.drive(drive).is_some_and(|it| Some(it.rejoin_epoch) > since);
-            self.slots.retain(|&slot| {
-                cx.assignment(slot).is_some()
-                    && cx.view.slot(slot).is_some_and(|slot| slot.all_replicas().any(is_concerned))
-            });
         }
     }
+}
+
+fn needs_repair(cx: &Context<impl BlockStore>, slot: SlotId, since: Since) -> bool {
+    let is_concerned = |drive| cx.view.drive(drive).is_some_and(|it| Some(it.rejoin_epoch) > since);
+    cx.assignment(slot).is_some()
+        && cx.view.slot(slot).is_some_and(|slot| slot.all_replicas().any(is_concerned))
+}
+
+/// The key that follows `last`, or else the first.
+fn next_after<K: Copy + Ord, V>(map: &BTreeMap<K, V>, last: Option<K>) -> Option<K> {
+    let later = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+    map.range(later).next().or(map.first_key_value()).map(|(&key, _)| key)
 }

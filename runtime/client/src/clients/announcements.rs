@@ -8,28 +8,20 @@ use super::{Clients, LAST_REPLIES_TIMEOUT, Stage};
 use crate::{Export, Time};
 
 impl Clients {
-    /// Tells the clients of every disk that a snapshot, or the other side of a migration, has read.
-    pub(crate) fn announce_outside_reads(&mut self, state: &Excerpt) {
-        for (_, client) in self.clients.iter_mut().filter(|(_, it)| it.shown.may_be_remote()) {
-            let Some(latest) = outside_reads(state, &self.disks.by_key[client.usage.disk].name) else {
-                continue;
-            };
-            if let Some((sealed, _)) = client.outside_reads.replace(latest).filter(|&it| it != latest)
+    /// Tells the export's clients if it has grown, or if a snapshot or the other side of a migration has read it.
+    pub(crate) fn announce(&mut self, now: Time, core: &mut Gateway, name: &str) {
+        for key in self.disks.clients_of(name).to_vec() {
+            let client = &mut self.clients[key];
+            if let Some(latest) = outside_reads(core.view(), name).filter(|_| client.shown.may_be_remote())
+                && let Some((sealed, _)) = client.outside_reads.replace(latest).filter(|&it| it != latest)
                 && let Stage::Open(frontend) = &mut client.stage
             {
                 frontend.announce_outside_read(sealed != latest.0);
             }
-        }
-    }
-
-    /// Tells the clients of every disk that has grown.
-    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &Excerpt) {
-        let grown = self.clients.iter().filter_map(|(key, client)| {
-            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name)?;
-            (export.size > client.size).then_some((key, Export { read_only: client.is_read_only, ..export }))
-        });
-        for (key, export) in Vec::from_iter(grown) {
-            self.tell_size(now, core, key, export);
+            if let Some(export) = Export::of(core.view(), name) {
+                let export = Export { read_only: client.is_read_only, ..export };
+                self.tell_size(now, core, key, export);
+            }
         }
     }
 

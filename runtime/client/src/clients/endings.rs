@@ -161,6 +161,7 @@ impl Clients {
         context.core.note_fates(now, &context.disk.name, keys::fate_of);
         self.disks.remove_client(self.clients.remove(key).usage.disk, key);
         self.to_receive.remove(key);
+        self.ending.remove(key);
         self.to_send.remove(key);
         self.may_receive = true;
     }

@@ -42,6 +42,8 @@ const SUPERSEDED_TIMEOUT: Duration = Duration::from_millis(250);
 const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refusal waits for a view that is known to be current. Without a quorum none comes.
 const RECHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client's end takes about as long as ten requests. When thousands end at once, the others are served in between.
+const ENDS_PER_TURN: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct Clients {
@@ -52,6 +54,8 @@ pub(crate) struct Clients {
     arrivals: u64,
     resources: WorkerResources,
     to_receive: RunQueue,
+    /// The clients that will send nothing more, until they get their turn in `to_receive`.
+    ending: RunQueue,
     to_send: RunQueue,
     /// When to hang up on a dismissed client at the latest.
     to_hang_up: BTreeSet<(Time, ClientId)>,
@@ -105,6 +109,7 @@ impl Clients {
             arrivals: 0,
             resources: WorkerResources::new(registry, stats),
             to_receive: RunQueue::default(),
+            ending: RunQueue::default(),
             to_send: RunQueue::default(),
             to_hang_up: BTreeSet::new(),
             may_receive: false,
@@ -126,7 +131,10 @@ impl Clients {
         if self.stands_still {
             return Time::NEVER;
         }
-        if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
+        if !self.to_send.is_empty()
+            || !self.ending.is_empty()
+            || (self.may_receive && !self.to_receive.is_empty())
+        {
             return now;
         }
         let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
@@ -331,8 +339,10 @@ impl Clients {
                 frontend.on_event(event);
                 if event.is_read_closed() {
                     self.note_end_of_input(core, key, event.is_write_closed());
+                    self.ending.push(key);
+                } else {
+                    self.schedule_receive(key);
                 }
-                self.schedule_receive(key);
             }
             Some(Stage::Opening(pending)) if pending.has_hung_up() => {
                 self.disconnect(now, core, key, &Disconnect::Left)
@@ -354,6 +364,9 @@ impl Clients {
         }
         (self.may_receive, self.must_poll) = (false, false);
         self.resources.budget.begin_turn();
+        for key in std::iter::from_fn(|| self.ending.pop()).take(ENDS_PER_TURN) {
+            self.to_receive.push(key);
+        }
         // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
         // starve the disk's other clients.
         self.to_receive.rotate();

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use paddock_sim::story::{Block, Cluster, Guest, HostId, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Thread, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, seven_nodes};
 
 const OBJECTS: u64 = 64;
+const SLICE: usize = 16;
 
 /// Disks with writes to all their objects that `pair` holds, each with its guest and those objects' first blocks.
 struct Fleet {
@@ -18,6 +19,7 @@ struct Fleet {
 
 fn fleet(disks: usize) -> Fleet {
     let sim = seven_nodes().without_spares().drive_delay(Duration::from_millis(2));
+    let sim = sim.tune(|it| (it.replica.slots_per_slice, it.gateway.disks_per_slice) = (SLICE, 2));
     let mut cluster = sim.auditing_one_write_in(1000).start();
     let others = cluster.nodes_but(&[cluster.leader().expect("the cluster has started")]);
     let pair = [others[0], others[1]];
@@ -110,4 +112,57 @@ fn wait_beside_floor_checks(disks: usize) -> Duration {
 fn a_guest_does_not_wait_for_the_floor_checks_of_other_disks_after_a_rejoin() {
     let [few, many] = [5, 50].map(wait_beside_floor_checks);
     assert!(many < few * 2 && many < MOMENT / 10, "{few:?} beside few disks, and {many:?} beside many");
+}
+
+/// Runs for a few leases. Returns how many slots the node has looked at, in all and at most in one turn.
+fn reviewed_slots(cluster: &mut Cluster, node: HostId) -> (u64, u64) {
+    let first = cluster.counters(node).reviewed_slots;
+    let (mut last, mut most) = (first, 0);
+    cluster.comes_within(cluster.lease() * 3, |cluster| {
+        let count = cluster.counters(node).reviewed_slots;
+        (most, last) = (most.max(count - last), count);
+        false
+    });
+    (last - first, most)
+}
+
+#[test]
+fn a_drive_serves_requests_while_it_goes_through_the_disks_of_a_gateway_that_has_ended() {
+    for disks in [5, 50] {
+        let Fleet { mut cluster, pair: [node, _], .. } = fleet(disks);
+        cluster.stop(cluster.gateway(1), Ending::Kill);
+
+        let (all, most) = reviewed_slots(&mut cluster, node);
+        assert!(all >= 8 * disks as u64 && most <= SLICE as u64, "{most} of {all} slots in one turn");
+    }
+}
+
+#[test]
+fn a_drive_that_has_rejoined_serves_requests_while_it_goes_through_its_slots() {
+    for disks in [5, 50] {
+        let mut fleet = fleet(disks);
+        fleet.raise_false_alarm();
+        let Fleet { mut cluster, pair: [node, _], .. } = fleet;
+
+        let (all, most) = reviewed_slots(&mut cluster, node);
+        let own = u64::from(cluster.state().slot_count(cluster.drive(node)));
+        assert!(all >= own && most <= SLICE as u64, "{most} of {all} slots in one turn");
+        cluster.settle();
+    }
+}
+
+#[test]
+fn disks_that_close_at_once_are_all_detached_although_the_gateway_takes_them_in_slices() {
+    let Fleet { mut cluster, disks, .. } = fleet(50);
+    let (guest, blocks) = &disks[0];
+    let events = cluster.intercept(Traffic::Events, &[guest.gateway], &cluster.nodes());
+    disks[1..].iter().for_each(|(guest, _)| cluster.close(*guest));
+    assert_eq!(cluster.read(*guest, blocks[0]), "monday");
+
+    cluster.lose(events);
+    let is_detached = |cluster: &Cluster, blocks: &[Block]| cluster.disk(blocks[0]).attachment.is_none();
+    assert!(
+        cluster
+            .comes_within(cluster.lease(), |cluster| disks[1..].iter().all(|it| is_detached(cluster, &it.1)))
+    );
 }

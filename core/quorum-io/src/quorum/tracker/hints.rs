@@ -94,8 +94,9 @@ impl ReplicaTracker {
             };
             slots.iter().map(|&slot| (slot, sent.drive))
         });
-        let unsent =
-            self.replicas.iter().flat_map(|(&drive, it)| it.hints.iter().map(move |&slot| (slot, drive)));
+        // Each disk that closes asks this, and the gateway may know thousands of drives.
+        let hinted = self.needs_service.iter().filter_map(|drive| self.replicas.get_key_value(drive));
+        let unsent = hinted.flat_map(|(&drive, it)| it.hints.iter().map(move |&slot| (slot, drive)));
         under_way.chain(unsent)
     }
 
@@ -108,8 +109,8 @@ impl ReplicaTracker {
 
     /// The same, or a replica has had a hint so lately that it may still be fetching the writes.
     pub fn may_lack_writes(&self, cx: &Context, slots: &[SlotId]) -> bool {
-        let mut accepted = self.replicas.values().filter_map(|replica| replica.hint_accepted_at);
-        accepted.any(|at| cx.now - at < cx.view.settings().lease) || self.may_owe_hints(cx, slots)
+        self.hint_accepted_at.is_some_and(|at| cx.now - at < cx.view.settings().lease)
+            || self.may_owe_hints(cx, slots)
     }
 
     /// The acknowledged writes that a present replica has yet to answer, the oldest first.

@@ -78,6 +78,8 @@ pub struct ReplicaTracker {
     /// The replicas that need a ping or have hints to be sent, and when to see to them.
     needs_service: BTreeSet<DriveId>,
     service_at: Option<Time>,
+    /// When any replica has last accepted hints.
+    hint_accepted_at: Option<Time>,
     /// Operations that should look at their calls again. They are woken in order, or new requests would keep
     /// overtaking an old one that waits for a window to open.
     pub woken: VecDeque<OperationId>,
@@ -406,7 +408,9 @@ impl ReplicaTracker {
             // shut until their timeout.
             RequestPurpose::Ping if reply.body.is_done() => self.lose_before(cx, drive, reply.id),
             _ if matches!(reply.body, ReplyBody::Refused(_)) => self.fail(cx, sent),
-            RequestPurpose::Hints(_) => replica.hint_accepted_at = Some(cx.now),
+            RequestPurpose::Hints(_) => {
+                (replica.hint_accepted_at, self.hint_accepted_at) = (Some(cx.now), Some(cx.now))
+            }
             _ => {}
         }
         None
