@@ -61,3 +61,19 @@ Three nodes and two standalone gateways shared three cores of a busy machine, in
 | The nodes' processor time until then | 104 s | 50 s | 453 s |
 | The largest node, before and at its peak | 84 and 393 MiB | 83 and 122 MiB | 270 and 721 MiB |
 | The longest stall of four guests whose disks were among them | 113 ms | 55 ms | 37 ms |
+
+With the cheaper listings too, the night of 20,000 disks took 16 s and 27 s of processor time, and the longest stall was 22 ms. That of 200,000 took 96 s, of which the command itself took 53, with a node's restart in the middle.
+There a clone's first read took 0.12 to 0.14 s and an export 0.33 s, the largest node had 643 MiB, and no guest stalled for over 69 ms outside the restart. That build also had [the indexes for events](cost-of-events.md).
+
+On drives of 2 ms, behind FUSE, beside 60,000 disks, the first reads took 0.11 to 0.12 s, and 100 clones at once 0.48 s.
+
+## What stands in the way
+
+**Slow drives set the night's pace.** With 20,000 disks on drives of 2 ms and four light guests, 14 of 40 sampled disks were done after 39 s, against 11 after 36 s before. The guests' longest stall fell from 5.8 s to 16 ms. But that is about 150 disks a second, against 1,200 in memory, and the processors are mostly idle.
+Our guess, which we did not measure: a request for digests waits for the store's next commit, and the drive's window for background work takes that wait for a queue.
+
+**A restart stalls guests beside 200,000 disks, night or not.** On these three cores, restarting one of the three nodes stalled the guests for 0.7 to 0.9 s before the night, and for 1.3 s during it. With 150,000 disks both took 1.0 s. We did not find out why.
+
+**While a node is cut off,** `slots_that_await_a_survey` visits every disk that awaits a reconciliation, each time the leader looks for levellings. We read that, and did not measure it.
+
+**A reader does not go ahead of its own project's other readers,** and a disk's layers are reconciled oldest first, one entry each. Reading a snapshot of 64 TiB still needs its 16,384 listings first.
