@@ -9,8 +9,8 @@ use std::{iter, mem};
 use bytes::Bytes;
 use paddock_store_api::{Action, Outcome, PAGE_BYTES, Requester};
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Stamp,
-    Tag, Version, Voucher,
+    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Span,
+    Stamp, Tag, Version, Voucher,
 };
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
@@ -20,7 +20,7 @@ use super::state::State;
 use super::upkeep::{Scattered, is_scattered};
 use crate::format::{PAGE, Page};
 use crate::index::cache::Obstacle;
-use crate::index::group::Entry;
+use crate::index::group::{Entry, overlaps};
 use crate::log::{Log, Position};
 
 /// Stands in for a page that cannot be read.
@@ -46,6 +46,8 @@ pub(super) enum Wanted {
 /// The highest version of each block of a range.
 #[derive(Debug)]
 pub(super) struct Resolved {
+    /// What was asked for. Outside `range` it is unwritten.
+    asked: BlockRange,
     range: BlockRange,
     wanted: Wanted,
     winners: SmallVec<[(ObjectId, Entry); 1]>,
@@ -117,13 +119,25 @@ impl Request<'_> {
         self.layers.iter().map(move |&layer| ObjectId { slot: self.slot, layer, index: self.index })
     }
 
+    /// The range without the groups at its ends that no layer has. A resync asks for the versions of whole objects, and would
+    /// otherwise spend as long on one block as on a thousand.
+    fn written_range(&self, state: &State) -> BlockRange {
+        let parts = self.objects().fold(0, |parts, id| parts | state.map.index.live_object(id).parts);
+        let mut written = overlaps(self.range).filter(|it| parts & (1 << it.part) != 0).map(|it| it.in_range);
+        let first = written.next().unwrap_or(0..1);
+        let end = written.last().map_or(first.end, |last| last.end);
+        let block = |nth: usize| self.range.start + u16::try_from(nth).expect("an object has few blocks");
+        BlockRange::new(block(first.start), block(end))
+    }
+
     /// Begins to read all the leaves that are missing.
     pub(super) fn resolve(&self, state: &mut State) -> Result<Resolved, Obstacle> {
-        let Self { range, wanted, .. } = *self;
+        let (asked, wanted) = (self.range, self.wanted);
+        let range = if wanted == Wanted::Versions { self.written_range(state) } else { asked };
         let winners = smallvec![Default::default(); range.count().into()];
-        let (mut resolved, mut obstacle) = (Resolved { range, wanted, winners, commit: 0 }, None);
+        let (mut resolved, mut obstacle) = (Resolved { asked, range, wanted, winners, commit: 0 }, None);
         for id in self.objects() {
-            resolved.commit = resolved.commit.max(state.last_change(id, range));
+            resolved.commit = resolved.commit.max(state.last_change(id, asked));
             let object = state.map.index.live_object(id);
             if object.parts == 0 {
                 continue;
@@ -150,6 +164,23 @@ impl Resolved {
     fn pages(&self) -> impl Iterator<Item = Page> {
         self.winners.iter().filter_map(|&(_, entry)| self.page_to_fetch(entry))
     }
+}
+
+/// Adds unwritten blocks at both ends, up to this range.
+fn widened(mut blocks: Blocks, range: BlockRange) -> Blocks {
+    let (before, after) = (blocks.start - range.start, range.end - blocks.range().end);
+    let unwritten = |count| Span { count, version: Version::UNWRITTEN };
+    match blocks.spans.first_mut() {
+        _ if before == 0 => {}
+        Some(first) if first.version == Version::UNWRITTEN => first.count += before,
+        _ => blocks.spans.insert(0, unwritten(before)),
+    }
+    match blocks.spans.last_mut() {
+        _ if after == 0 => {}
+        Some(last) if last.version == Version::UNWRITTEN => last.count += after,
+        _ => blocks.spans.push(unwritten(after)),
+    }
+    Blocks { start: range.start, ..blocks }
 }
 
 impl Reads {
@@ -327,7 +358,7 @@ impl Read {
             }
             answer.push(version, None);
         }
-        let answer = answer.finish();
+        let answer = widened(answer.finish(), resolved.asked);
         let answer = Blocks { has_unreadable: self.has_unreadable && answer.has_damage(), ..answer };
         let answer = if resolved.wanted == Wanted::Versions || sound.is_empty() {
             answer.with_checksum()

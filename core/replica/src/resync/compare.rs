@@ -4,10 +4,8 @@
 //! Each level costs a few hundred bytes, so the cost of a resync follows the size of the difference and not the amount
 //! stored. A group has all the layers of its objects, so a block that moves between layers stays within it.
 
-use std::iter;
-
 use paddock_store_api::BlockStore;
-use paddock_types::{Blocks, Digest, DigestKey, ObjectId, SlotId, whole_slot};
+use paddock_types::{Blocks, Digest, DigestKey, ObjectId, SlotId, Span, Version, whole_slot};
 use paddock_wire::{Group, Part, RUN_BLOCKS, RUNS, Summary, WholeObject};
 
 use crate::context::Context;
@@ -90,8 +88,14 @@ pub(super) fn parts(group: Group, objects: &[Listed]) -> [Digest; Group::PARTS] 
 /// The digest of each run of blocks in the object.
 pub(crate) fn runs(key: DigestKey, object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
     let mut runs = Box::new([Digest::EMPTY; RUNS]);
-    for (block, version) in iter::zip(blocks.start.., blocks.versions()) {
-        runs[usize::from(block / RUN_BLOCKS)] += Digest::of_block(key, object, block, version);
+    let mut start = blocks.start;
+    for &Span { count, version } in &blocks.spans {
+        if version != Version::UNWRITTEN {
+            for block in start..start + count {
+                runs[usize::from(block / RUN_BLOCKS)] += Digest::of_block(key, object, block, version);
+            }
+        }
+        start += count;
     }
     runs
 }

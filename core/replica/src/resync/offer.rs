@@ -11,7 +11,9 @@ use super::versions::{Comparison, pages};
 /// `own` is `None` if the drive cannot read its stamps.
 pub(super) fn plan(comparison: &Comparison, own: Option<&Blocks>) -> Next {
     let Comparison { object, range, sources, .. } = comparison;
-    let highest = |nth: usize| sources.iter().map(|source| source.versions[nth]).max().unwrap_or_default();
+    let sources =
+        Vec::from_iter(sources.iter().map(|&(drive, blocks)| (drive, Vec::from_iter(blocks.versions()))));
+    let highest = |nth: usize| sources.iter().map(|(_, versions)| versions[nth]).max().unwrap_or_default();
     let mut lost = (0..range.count().into()).map(highest).enumerate().filter(|(_, it)| it.is_damaged());
     let Some(own) = own else {
         return if lost.next().is_some() { Failure::Unfinished.into() } else { Next::default() };
@@ -20,11 +22,11 @@ pub(super) fn plan(comparison: &Comparison, own: Option<&Blocks>) -> Next {
     // What the drive fails to read may yet come back, and so the copy stays.
     let may_come_back = own.has_unreadable && lost.any(|(nth, version)| own_versions[nth] == version);
     let mut next = Next { steps: Vec::new(), failure: may_come_back.then_some(Failure::Unfinished) };
-    for source in sources {
-        let theirs = range.iter().zip(source.versions.iter().copied()).zip(&own_versions);
+    for (drive, versions) in &sources {
+        let theirs = range.iter().zip(versions.iter().copied()).zip(&own_versions);
         let wanted = theirs.filter(|&((_, theirs), own)| own.has_data() && theirs == own.damaged());
         let wanted = Vec::from_iter(wanted.map(|(theirs, _)| theirs));
-        let read = |damaged| Step::Read { object: *object, damaged, to: source.drive };
+        let read = |damaged| Step::Read { object: *object, damaged, to: *drive };
         next.steps.extend(pages(&wanted, MAX_DATA_BLOCKS).map(read));
     }
     next

@@ -1,10 +1,9 @@
 //! Turns the versions that the sources have shown for some blocks into what this drive is to fetch and store.
 
-use std::iter;
-
 use paddock_membership::{Slot, Standing};
 use paddock_store_api::BlockStore;
 use paddock_types::{BlockRange, Blocks, BlocksBuilder, DriveId, Epoch, ObjectId, Shown, Version};
+use smallvec::SmallVec;
 
 use super::hearing::{Audience, Hearing, Nodes};
 use super::step::{Failure, Next, Scene, Step};
@@ -12,20 +11,23 @@ use super::verdict::{Copies, Terms, Verdict, verdict};
 
 /// The sources' answers for a range of blocks.
 #[derive(Debug)]
-pub(super) struct Comparison {
+pub(super) struct Comparison<'a> {
     pub object: ObjectId,
     pub range: BlockRange,
-    pub sources: Vec<Source>,
+    pub sources: Vec<(DriveId, &'a Blocks)>,
     /// Those sources, and any that are known to be like them.
     represented: Nodes,
     has_heard_everyone: bool,
     epoch: Epoch,
 }
 
+/// Consecutive blocks that have one version on each drive. A thinly written object has few of those.
 #[derive(Debug)]
-pub(super) struct Source {
-    pub drive: DriveId,
-    pub versions: Vec<Version>,
+struct Stretch {
+    range: BlockRange,
+    own: Version,
+    /// In the order of the sources.
+    shown: SmallVec<[Version; 3]>,
 }
 
 /// A fill's replacement of an object whose stamps its drive cannot read. Those may yet come back, so they are given up
@@ -40,19 +42,17 @@ pub(super) struct Rewrite {
     epoch: Epoch,
 }
 
-impl Comparison {
+impl<'a> Comparison<'a> {
     pub(super) fn new(
         scene: &Scene<impl BlockStore>,
         object: ObjectId,
         range: BlockRange,
-        hearing: &Hearing,
+        hearing: &'a Hearing,
     ) -> Self {
-        let source =
-            |(drive, blocks): (DriveId, &Blocks)| Source { drive, versions: blocks.versions().collect() };
         Self {
             object,
             range,
-            sources: hearing.blocks().map(source).collect(),
+            sources: hearing.blocks().collect(),
             represented: hearing.represented(),
             has_heard_everyone: hearing.is_exhaustive(scene.cx.me, scene.slot),
             epoch: hearing.epoch,
@@ -60,39 +60,39 @@ impl Comparison {
     }
 
     pub(super) fn plan(&self, scene: &Scene<impl BlockStore>, own: &Blocks) -> Next {
-        let mut verdicts = self.verdicts(scene, own.versions());
-        for (verdict, own) in verdicts.iter_mut().zip(own.versions()) {
-            if scene.goal.only_replaces() && own == Version::UNWRITTEN {
-                *verdict = Verdict::Keep;
-            }
-        }
-        if verdicts.contains(&Verdict::HearEveryone) {
+        let mut verdicts = self.verdicts(scene, own);
+        verdicts.retain(|(stretch, _)| !scene.goal.only_replaces() || stretch.own != Version::UNWRITTEN);
+        if verdicts.iter().any(|&(_, verdict)| verdict == Verdict::HearEveryone) {
             return self.hear_everyone();
         }
         let (mut takes, mut marks) = (Vec::new(), Vec::new());
-        for (block, verdict) in self.range.iter().zip(verdicts) {
+        for (stretch, verdict) in verdicts {
+            let blocks = stretch.range.iter();
             match verdict {
                 Verdict::Keep | Verdict::HearEveryone => {}
-                Verdict::Take(version) => takes.push((block, version)),
-                Verdict::MarkUnwritten(version) => marks.push((block, version)),
+                Verdict::Take(version) => {
+                    let from = self.suppliers(&stretch, version);
+                    takes.extend(blocks.map(|block| ((block, version), from.clone())));
+                }
+                Verdict::MarkUnwritten(version) => marks.extend(blocks.map(|block| (block, version))),
                 Verdict::Uncopyable => return Failure::Uncopyable.into(),
             }
         }
         let (object, epoch, page_blocks) = (self.object, self.epoch, scene.cx.tuning.page_blocks);
         let mut steps =
             Vec::from_iter(pages(&marks, page_blocks).map(|marks| Step::Beneath { object, marks, epoch }));
-        let is_one_run = |&one: &(u16, Version), &next: &(u16, Version)| {
-            one.0 + 1 == next.0 && self.suppliers(one) == self.suppliers(next)
-        };
-        for run in takes.chunk_by(is_one_run) {
-            match self.suppliers(run[0]) {
-                Some(from) => steps.extend(pages(run, page_blocks).map(|wanted| Step::Fetch {
+        for run in
+            takes.chunk_by(|((one, _), from), ((next, _), next_from)| one + 1 == *next && from == next_from)
+        {
+            let wanted = Vec::from_iter(run.iter().map(|&(wanted, _)| wanted));
+            match &run[0].1 {
+                Some(from) => steps.extend(pages(&wanted, page_blocks).map(|wanted| Step::Fetch {
                     object,
                     wanted,
                     from: from.clone(),
                     rewrite: None,
                 })),
-                None => steps.push(Step::store(object, versions(run), epoch)),
+                None => steps.push(Step::store(object, versions(&wanted), epoch)),
             }
         }
         steps.into_iter().rev().collect()
@@ -104,7 +104,10 @@ impl Comparison {
             return Failure::Unfinished.into();
         }
         let mut remaining = Vec::new();
-        for (block, verdict) in self.range.iter().zip(self.verdicts(scene, iter::repeat(Version::UNWRITTEN)))
+        let verdicts =
+            self.verdicts(scene, &Blocks::uniform(self.range, Version::UNWRITTEN, Default::default()));
+        for (block, verdict) in
+            verdicts.iter().flat_map(|(it, verdict)| it.range.iter().map(|block| (block, *verdict)))
         {
             match verdict {
                 Verdict::Keep => remaining.push((block, Version::UNWRITTEN)),
@@ -127,31 +130,52 @@ impl Comparison {
         Step::Versions { object: self.object, range: self.range, audience: Audience::Everyone }.into()
     }
 
-    fn verdicts(&self, scene: &Scene<impl BlockStore>, own: impl Iterator<Item = Version>) -> Vec<Verdict> {
+    fn verdicts(&self, scene: &Scene<impl BlockStore>, own: &Blocks) -> Vec<(Stretch, Verdict)> {
         let terms = Terms {
             reason: scene.goal.reason,
             may_lower: scene.may_lower(self.object),
             has_heard_everyone: self.has_heard_everyone,
         };
         let is_acknowledged = |it: Version| scene.cx.view.is_acknowledged(self.object.layer, it.stamp);
-        let (mut verdicts, mut last_own) = (Vec::with_capacity(self.range.count().into()), None);
-        for (nth, own) in own.take(self.range.count().into()).enumerate() {
-            // Nearly all blocks of a thinly written object are like the one before.
-            let is_like_last = last_own.replace(own) == Some(own)
-                && self.sources.iter().all(|source| source.versions[nth] == source.versions[nth - 1]);
-            verdicts.push(if is_like_last {
-                verdicts[nth - 1]
-            } else {
-                verdict(&self.copies(scene.cx.me, scene.slot, nth, own), terms, is_acknowledged)
-            });
-        }
-        verdicts
+        let judge = |stretch: Stretch| {
+            let verdict = verdict(&self.copies(scene.cx.me, scene.slot, &stretch), terms, is_acknowledged);
+            (stretch, verdict)
+        };
+        self.stretches(own).into_iter().map(judge).collect()
     }
 
-    fn copies(&self, me: DriveId, slot: Slot, nth: usize, own: Version) -> Copies {
+    /// Cuts the range wherever a span of any copy ends.
+    fn stretches(&self, own: &Blocks) -> Vec<Stretch> {
+        // Each copy's remaining spans, and where the first of those begins.
+        let copies = self.sources.iter().map(|&(_, blocks)| blocks).chain([own]);
+        let mut copies = Vec::from_iter(copies.map(|blocks| (&blocks.spans[..], blocks.start)));
+        let (mut stretches, mut start) = (Vec::new(), self.range.start);
+        while start < self.range.end {
+            let ends = copies.iter().map(|(spans, begins)| begins + spans[0].count);
+            let end = ends.fold(self.range.end, u16::min);
+            let mut shown = SmallVec::from_iter(copies.iter().map(|(spans, _)| spans[0].version));
+            let own = shown.pop().expect("this drive's copy is the last");
+            stretches.push(Stretch { range: BlockRange::new(start, end), own, shown });
+            for (spans, begins) in &mut copies {
+                if *begins + spans[0].count == end {
+                    (*spans, *begins) = (&spans[1..], end);
+                }
+            }
+            start = end;
+        }
+        stretches
+    }
+
+    /// What each source has shown of the stretch.
+    fn shown(&self, stretch: &Stretch) -> impl Iterator<Item = (DriveId, Version)> {
+        self.sources.iter().zip(&stretch.shown).map(|(&(drive, _), &version)| (drive, version))
+    }
+
+    fn copies(&self, me: DriveId, slot: Slot, stretch: &Stretch) -> Copies {
+        let own = stretch.own;
         let seats = slot.seats.map(|seat| {
-            let source = self.sources.iter().find(|source| Some(source.drive) == seat.holder());
-            let version = source.map(|it| it.versions[nth]).or((seat.holder() == Some(me)).then_some(own));
+            let source = self.shown(stretch).find(|&(drive, _)| Some(drive) == seat.holder());
+            let version = source.map(|(_, version)| version).or((seat.holder() == Some(me)).then_some(own));
             match (seat.standing, version) {
                 (Standing::Vacant, _) => Shown::Vacant,
                 (Standing::Lost, _) | (_, None) => Shown::Unknown,
@@ -162,10 +186,10 @@ impl Comparison {
         Copies { seats, own }
     }
 
-    /// The sources that have the data of a block's version. `None` if it has no data.
-    fn suppliers(&self, (block, version): (u16, Version)) -> Option<Nodes> {
-        let has_it = |source: &&Source| source.versions[usize::from(block - self.range.start)] == version;
-        let suppliers = Nodes::from_iter(self.sources.iter().filter(has_it).map(|source| source.drive));
+    /// The sources that have the data of this version. `None` if it has no data.
+    fn suppliers(&self, stretch: &Stretch, version: Version) -> Option<Nodes> {
+        let suppliers =
+            Nodes::from_iter(self.shown(stretch).filter(|&(_, it)| it == version).map(|(drive, _)| drive));
         let have_all = suppliers.len() == self.sources.len();
         version.has_data().then(|| if have_all { self.represented.clone() } else { suppliers })
     }
