@@ -22,8 +22,10 @@ pub struct Tuning {
     pub reservation_timeout: Duration,
     /// The most objects in one reply that lists objects or their digests.
     pub max_objects_per_page: usize,
-    /// The most objects that a summary lists. It describes a larger group by the digests of its parts.
+    /// The most objects that a summary of a whole slot lists. It describes a larger group by the digests of its parts.
     pub summary_parts: usize,
+    /// The same for one of those parts. Each summary makes both drives visit the whole slot, which costs more than a long list.
+    pub subgroup_parts: usize,
     /// The most blocks that are fetched or scrubbed at once. This bounds how long a guest waits behind them.
     pub page_blocks: u16,
     /// How many resync tasks of each priority run at once.
@@ -82,6 +84,7 @@ impl Default for Tuning {
             reservation_timeout: Duration::from_secs(10),
             max_objects_per_page: 256,
             summary_parts: 48,
+            subgroup_parts: 384,
             page_blocks: 32,
             max_tasks: 8,
             max_steps_per_task: 64,

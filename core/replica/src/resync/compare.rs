@@ -1,7 +1,7 @@
 //! The digests by which copies of a slot are compared, from coarse to fine as in a Merkle tree: groups of objects,
 //! objects, and runs of blocks.
 //!
-//! Each level costs a few hundred bytes, so the cost of a resync follows the size of the difference and not the amount
+//! Each level costs a few kilobytes at most, so the cost of a resync follows the size of the difference and not the amount
 //! stored. A group has all the layers of its objects, so a block that moves between layers stays within it.
 
 use paddock_store_api::BlockStore;
@@ -70,8 +70,8 @@ pub(crate) fn summarise(
         return Summary::Same;
     }
     let objects = objects(cx, slot, group);
-    let is_few =
-        objects.len() <= cx.tuning.summary_parts || objects.iter().all(|it| it.whole == objects[0].whole);
+    let most = if group == Group::ALL { cx.tuning.summary_parts } else { cx.tuning.subgroup_parts };
+    let is_few = objects.len() <= most || objects.iter().all(|it| it.whole == objects[0].whole);
     if is_few || group.parts().is_none() {
         let part = |it: &Listed| Part { layer: it.object.layer, index: it.object.index, digest: it.digest };
         return Summary::Objects(objects.iter().map(part).collect());
