@@ -116,3 +116,12 @@ fn a_catch_up_takes_half_of_what_drives_with_few_operations_can_do_and_stalls_no
         assert!(seen.longest_stall < Duration::from_millis(100), "{drives:?}: {seen:?}");
     }
 }
+
+/// A slot's task waits for five turns of the drives or more, so eight at a time would fetch under 800 blocks a second.
+#[test]
+fn a_node_that_has_missed_a_block_or_two_in_each_of_many_slots_does_not_take_them_a_few_at_a_time() {
+    let seen = catch_up(drives(2000, 20_000), 800, (8 << 30) / BLOCK_BYTES as u64);
+
+    assert!(seen.blocks_per_second > 3000, "{seen:?}");
+    assert!(seen.longest_stall < Duration::from_millis(30), "{seen:?}");
+}
