@@ -95,6 +95,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
 | [Who goes first](who-goes-first.md) | How do busy disks on any host, and background work, give way at a drive? |
 | [Pacing recovery](pacing.md) | How can recovery use whatever guests leave? |
+| [Resyncs on slow drives](resyncs-on-slow-drives.md) | Why did a catch-up crawl beside idle drives, and how much may it take of them? |
 | [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Join storms](join-storms.md) | Was the wave worse than before, and what do guests feel when twenty nodes join? |
 | [Scale](scale.md) | What broke at 600 nodes and 40,000 disks? |

@@ -166,6 +166,7 @@ In 0.5.0, V3 is stronger: [a stale epoch is served for at most a lease](pledges.
 - A token [restores a saved VM](bugs/any-used-token-let-a-saved-guest-in.md#every-state-must-fit) only if no hypervisor but its first has written with it, and that one has quit in good order.
 - A gateway in a virtual machine that was paused for two seconds [waits for the grantors](bugs/reverted-gateway-loses-writes.md#the-clock-and-the-guests), and one that was reverted admits no client until an operator acts.
 - A keeper without systemd [lets no migrating disk go on](keeper.md#a-keeper-that-is-killed), except in a cluster of `paddock dev`.
+- A resync's minimum rate holds [only as far as the drives can give it](resyncs-on-slow-drives.md). The rules had named no such limit.
 - Two pools may no longer reboot at once if each [shares a host with a third](bugs/wave-ignores-its-hosts-other-nodes.md).
 - `--group-by` gives [one moment only to the disks of one project](bugs/group-by-joins-projects.md).
 

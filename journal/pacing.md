@@ -1,4 +1,4 @@
-**Superseded in part by [who goes first](who-goes-first.md).** The window below has given way to one that all parts share. The rests remain.
+**Superseded in part by [who goes first](who-goes-first.md).** The window below has given way to one that all parts share. The rests remain. [Resyncs on slow drives](resyncs-on-slow-drives.md) has the present pacer.
 
 # Pacing recovery without a ceiling
 

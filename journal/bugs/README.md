@@ -400,6 +400,7 @@ These files still tell of an open case, which a later design has cured.
 - [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)
 - [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
 - [After a forced quorum that was called safe, a candidate counted the replaced host](candidate-counts-a-replaced-host.md)
+- [A catch-up of scattered writes fell behind the guests](catch-up-of-scattered-writes-is-slow.md)
 - [A catch-up took the square of the node's slots](catch-up-takes-the-square-of-the-slots.md)
 - [A change to a name that ends in `previews` was sent as a read](change-passes-for-a-preview.md)
 - [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
