@@ -45,6 +45,22 @@ So the limit is about 50 ms. The steps are longer here because all handshakes an
 The rows were not run in turn, except for the last column. **With 128 guests the last of them misses 300 ms on these cores.** The four cores were 99% busy until then, in two further runs.
 Of their 2.4 and 2.8 s, the 28 nodes' control threads took 0.5 and 0.6, their drives 0.6, and their other threads, which shake hands, 0.7. So these runs cannot show what hosts of their own would take.
 
+### What stands in the way
+
+**With more disks the goal is missed by far on these cores, and the changes show no gain.** The rows above had 2,000 disks, and 200 for the 24 guests. The cores had at most 6% to spare in the runs of the new code below.
+
+| | The last guest goes on, ms |
+| --- | --- |
+| 20,000 disks, 24 guests | 2,196; 1,523 |
+| `paddock-bench open-disks` with 5,000 disks, 500 of them open, drives of 2 ms, and 128 requests a second; in turn | before: 1,140. After: 829; 1,236 |
+| The same with 1,024 requests a second | 3,554 |
+
+In the run of 1,523 ms, the nodes had noticed within 20 ms, and had the log after 210. The rest went into large epochs, since each arrival opens a fill for every seat that has a stand-in, and every process applies that.
+Three nodes rejoined after 500 to 570 ms. Another epoch followed at once, and their boots were logged only after 1,200. The fourth node's arrival was in neither epoch.
+
+Two waits at the leader may have had a share, and we changed neither. A rehearsal holds a drive's boot back, although guests wait for it. And an arrival that ends a stall has no precedence when an entry's work is shared out.
+An arrival that opened its fills only in a later epoch would be small at any size. That changes a rule of the log, and was not tried.
+
 ### Options for noticing
 
 | Option | Verdict |
