@@ -22,6 +22,8 @@ The proposed cure was to leave out the slots of unopened disks. That does nothin
 
 A gateway keeps the bundles that it last replaced, and a feeder keeps 8 bytes for each slot of the cluster. A cluster of format 4 gets each slot once, but no patches.
 
+The host's guests still wait longer than others in a wave, which is a known issue.
+
 ## Test
 
 `an_epoch_that_changes_some_slots_of_large_disks_sends_only_those`, `a_node_s_unproven_rejoin_sends_none_of_its_slots`, `a_gateway_with_seventy_thousand_disks_gets_its_excerpt`
