@@ -57,10 +57,6 @@ impl Arrival {
             None if key.may_reconnect() && is_being_removed(view, status) => {
                 OpenError::NodeIsLeaving { name: name(), host: view.host_name(status.host()) }
             }
-            // A name is forgotten when its client closes, and nothing shows whether a client over TCP loads a guest.
-            None if key.is_name() && self.address.is_some() && status.snapshot.is_none() => {
-                OpenError::NeedsToken { name: name() }
-            }
             None if self.is_loading => objection_to_loaded_guest(view, status, key)?,
             // A command that was repeated after a migration must not let a second VM in beside the first.
             None if status.admission(key) == Ok(Role::Standby)

@@ -130,8 +130,6 @@ pub enum OpenError {
          `paddock disk acknowledge-loss {disk}`; to check it first, export it or clone it"
     )]
     MayHaveLostData { name: String, disk: String },
-    #[error("a writer over TCP needs a token; have an admin run `paddock attachment create {name}`")]
-    NeedsToken { name: String },
 }
 
 impl OpenError {

@@ -65,11 +65,6 @@ pub enum DaemonError {
     )]
     ClockJumped,
     #[error(
-        "this virtual machine has no clock that would show a revert, so the node does not start\n  \
-         next:  give it a hardware clock or a vmclock device, or load the module ptp_kvm"
-    )]
-    NoClock,
-    #[error(
         "a gateway has no address of its own at which to serve metrics\n  next:  write metrics = \"IP:{0}\" in its configuration"
     )]
     MetricsWithoutAddress(u16),

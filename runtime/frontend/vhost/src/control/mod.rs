@@ -68,10 +68,6 @@ pub(crate) struct Control {
     doubt: Option<Doubt>,
     /// The hypervisor's arguments have shown that it receives a guest, which was therefore judged at its admission.
     is_receiver: bool,
-    /// The last message enabled a ring.
-    has_enabled_ring: bool,
-    /// The hypervisor awaits a confirmation of that, as QEMU does from 8.2 on. A destination can then keep its guest from running.
-    awaits_rings: bool,
 }
 
 struct Arrival {
@@ -125,8 +121,6 @@ impl Control {
             arrival,
             doubt: Some(Doubt::default()),
             is_receiver,
-            has_enabled_ring: false,
-            awaits_rings: false,
         })
     }
 
@@ -241,10 +235,6 @@ impl Control {
             self.custody.note_hold();
             return Ok(Progress::Idle);
         }
-        let enables_ring = message.request == Some(FrontendReq::SET_VRING_ENABLE);
-        let followed_one = mem::replace(&mut self.has_enabled_ring, enables_ring);
-        self.awaits_rings |= (enables_ring && message.wants_confirmation)
-            || (followed_one && message.request == Some(FrontendReq::GET_FEATURES));
         match message.request {
             Some(FrontendReq::GET_CONFIG) if !self.is_open => return Ok(Progress::Idle),
             // QEMU does not ask for that when it reconnects, until it is told to.
@@ -342,7 +332,6 @@ impl Control {
                 && self.custody.flag.is_hypervisor_new
                 && self.messages.can_announce())
             || (may_be_saved_while_paused && device.is_log_wanted)
-            || (device.log.is_enabled() && !self.awaits_rings)
             || !self.is_open;
         let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
         if !must_pause {
