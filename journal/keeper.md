@@ -47,6 +47,11 @@ A socket unit starts the keeper, and it ends after ten idle seconds. Hosts that 
 Without systemd nothing holds the link, so killing keeper and gateway gave a guest wrong memory. Such a keeper now confirms no link, and the disk pauses as it does without a keeper.
 `--without-systemd` took the old risk for anybody who asked. It now counts only for a keeper that `paddock dev` has started, whose clusters have that option on record, and whose disks would otherwise pause in every migration. Leaving the socket in flight in one of QEMU's own was rejected: it would stay open, but with nobody to answer, QEMU would hang at its next message.
 
+## A QEMU before 8.2
+
+Its destination cannot be kept from running a guest with wrong memory. The commit "Try pausing a migrating disk under a QEMU before 8.2" took no risk there: the rings stood still during the copy unless QEMU had awaited a confirmation when it enabled them.
+It was withdrawn. Under QEMU 7.2, which is Debian 12's, `a_migrating_guest_goes_on_reading_during_the_copy` got no read in two minutes, and under 10.0 it passed. So every migration would stop its guest's disks for the whole copy, to guard against a `yank` of the disk's socket at that moment.
+
 ## Random trials
 
 An emulated guest of 64 MiB kept reading under QEMU 10.0, with one disk or two, and its buffers were compared on both sides after each migration. The fault came at a random

@@ -40,6 +40,14 @@ Cinder and Kubernetes use mapped devices, whose clients the gateway cannot see, 
 
 What stays is a state from the middle of the one process that then quits, and another VM's state. The gateway sees the same as for the state from its end.
 
+## A number in the ring
+
+On vhost-user-blk, the gateway could write a number into a spent entry of the used ring at each stop, and demand it of a loaded guest. That would reach `snapshot-load` after a restart, and a wrong guest in a prepared migration. It was designed and not built, for lack of time. Three things need care:
+
+- A device is also stopped when a kernel that `kexec` has started resets it. The ring's memory may be in other use by then, so the gateway must first see that the ring is still its own.
+- A pause answers all requests in flight, so a busy guest's ring can be full of unread answers. Only an entry's length is safe to change, and the next start must put it back.
+- A guest may arrive while its destination's gateway is down, and so keep its source's number after that record has gone. It must not be refused for that.
+
 ## Tests
 
 `a_token_restores_no_guest_once_a_restored_one_has_written_or_a_writer_was_killed`.

@@ -43,3 +43,4 @@ A majority of voters of 0.3.0 that the command cannot ask elects one of its own.
 ## Test
 
 `no_quorum_is_forced_beside_a_voter_of_release_0_3_0` checks the decision, and `no_voter_of_release_0_3_0_comes_to_lead_a_forced_quorum` the votes. The tests have only one program, so the runs beside 0.3.0 were made by hand.
+The unasked voter was also staged by hand, with a wiped voter of 0.3.0 at another port. In two runs with the rule and two without, the command ended without a quorum, so those runs do not show what the rule gains.

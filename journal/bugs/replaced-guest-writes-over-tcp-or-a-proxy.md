@@ -40,3 +40,9 @@ A proxy that was restarted [still let an unnamed VM back in](restarted-proxy-let
 - QEMU and its tools are known by their program's name before any socket is looked at. Another user's program releases its disk within 200 ms of its end, with or without `NBD_CMD_DISC`. One that is seen to hold an accepted connection now needs that command.
 - One that closes without that command and lives on keeps its disk. The README now says so.
 - Neither the checker nor the audit accepts connections. In the cluster tests only the three helpers do that assert a process of their own.
+
+## A token for every writer over TCP
+
+A name is forgotten when its client closes, and a token ends when anybody else has the disk. So a restored guest over TCP would be safer if it had to show a token.
+The commit "Try demanding a token from each writer over TCP" did that, and was withdrawn. `a_disk_is_served_over_tcp_on_a_loopback_address` failed at its first step: `nbdcopy` could no longer write without an admin's command, and neither could fio, whose jobs a token does not even admit together.
+Sparing those is not possible, since such a program and a QEMU that loads a guest can send the same bytes. Remembering closed names would not help either, as the manual advises a new name at each start.

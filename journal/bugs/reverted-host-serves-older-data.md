@@ -135,3 +135,12 @@ Test: `a_revert_that_no_heartbeat_has_preceded_shows_against_the_clocks_of_the_v
 ## Check of the proof
 
 An independent review (model-labelled, by reading) has checked the proof, and it holds for a revert that no clock shows. It does not cover one that a single voter can time, or that the hardware clock shows by less than the guard's threshold, where a node could stop at the price of false alarms.
+
+## Better signs, and a refusal that failed
+
+A review of the known issues noted that a virtual node with no hardware clock runs by default, and that two better signs exist.
+
+**The signs** are in [`host_clocks`](../../runtime/daemon/src/host_clocks.rs). KVM's PTP clock takes the hardware clock's place, and the marker of `vmclock` counts beside either. Neither has run on a real device: no kernel booted under KVM on our machine, and the test guest's kernel has no driver for `vmclock`. `a_new_marker_shows_a_revert_that_no_clock_shows` reads a file with the device's layout.
+
+**The refusal** was built in the commit "Try refusing a node in a virtual machine that has no clock", and withdrawn. Our own machines are such virtual machines: Firecracker gives them no hardware clock, and their kernel has neither driver. Nothing inside them can be changed to pass.
+So no node started there on any address but loopback, which stopped an outside check on separate addresses, and would stop the quick start on every such machine. An option to go without is the same gap, one step later. Status still names these nodes.
