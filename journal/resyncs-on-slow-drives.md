@@ -51,6 +51,9 @@ Each figure is **one run**. The rate is that up to nine tenths of the bytes, fro
 The rows for 300 disks, 10 ms and 650 operations are of a build just before the first commit. The run at 10 ms copied only 54 MiB, so the widening of the windows counts for much.
 `paddock-bench catch-up --drive-latency 2ms --away 8s` rebuilt a wiped drive at 24 MiB/s instead of 0.6, and levelled at 28. The longest stalls were 32 and 21 ms, against 52 and 40.
 
+**The absence of four minutes is not shown.** Two runs, over 8 GiB and 1 GiB, began at 20 to 60 and at 60 to 90 MiB/s. Both then fetched a little every two seconds, and had not caught up when they were ended, after 120 and 45 s.
+That is how a full drive tries again, and the stores shared a file system of 8 GiB. In a shorter run, their files took 1,268 MiB for 128 MiB of overwritten data. So they had most likely filled it, but nobody looked at the time.
+
 ## Each change by itself
 
 | Added | Scattered, MiB/s | One block in each object |
