@@ -24,7 +24,7 @@ Each look at a disk's points takes one more request, and each point one more wri
 
 ## What remains
 
-- A disk that an old listing lacks altogether is found only if the cluster or another member of its group names it.
 - A point that 0.4.0 stored is not named under `_newest`, so an old listing can hide it until the disk's next backup.
 - A cache that serves old contents as well as old listings shows a consistent earlier store. Nothing in the store can tell.
-- Only the newest point is guarded. A listing that lacks one from the middle can mislead `--at`.
+
+Two more gaps [were closed later](bugs/old-listing-hides-a-disk-or-a-point.md).

@@ -17,8 +17,10 @@
 
 ## What remains
 
-- The first cluster to use a store without a record is taken for the original. A store of 0.4.0 has none, and one that the store refuses to give counts as none.
+- The first cluster to use a store without a record is taken for the original. A store of 0.4.0 has none. Refusing there would stop the backups of every cluster that has ever moved a node, at its upgrade, and nothing in such a store tells that cluster from a copy.
 - A store that lets no object be overwritten keeps its first record.
 - The record follows the voters only when a runner uses the store. A copy at an address that a voter has left since then passes.
 - A copy without an anchor of its own passes: one at the original's addresses in another network, or one in format 3 that was not forced.
-- `backup forget` needs no cluster, and is not checked.
+- `backup forget NAME:ID` needs no cluster, and is checked only if one answers.
+
+Two more cases were closed later, and the same test shows both. A record that the store refuses to give counted as none, and now stops a cluster that has ever moved a node. `backup forget DISK` was not checked at all.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::layout::{Mark, POINTS, Point, PointId, RECEIPT, Source};
+use crate::layout::{Mark, POINTS, Point, PointId, RECEIPT, Source, newest_with};
 use crate::store::{is_of_store, is_unknown};
 use crate::{Backups, DAMAGED, Result, damaged};
 
@@ -77,19 +77,22 @@ impl Backups<'_> {
         Ok(histories.into_values().collect())
     }
 
-    /// One that is damaged, or has been moved to an archive, must not keep the disk's points from being used.
     fn named_newest(&self, source: &Source) -> Result<Option<Point>> {
-        match self.store.find(&source.newest(), MAX_NAME_BYTES) {
+        Ok(self.named_by(&source.newest())?.map(|(_, point)| point))
+    }
+
+    /// An object that is damaged, or has been moved to an archive, must not keep the disk's points from being used.
+    pub(crate) fn named_by(&self, object: &str) -> Result<Option<(Source, Point)>> {
+        match self.store.find(object, MAX_NAME_BYTES) {
             Err(problem) if is_unknown(&problem) => Err(problem),
-            found => {
-                Ok(found.ok().flatten().and_then(|it| Point::parse(Source::of(str::from_utf8(&it).ok()?)?.1)))
-            }
+            found => Ok(found.ok().flatten().and_then(|it| parse_name(str::from_utf8(&it).ok()?))),
         }
     }
 
     /// A store that lets no object be overwritten does without this.
     pub(crate) fn name_newest(&self, source: &Source, point: &Point) -> Result<()> {
-        match self.store.put(&source.newest(), source.manifest_of(point).into_bytes()) {
+        let mut objects = [source.newest()].into_iter().chain(names_of(point));
+        match objects.try_for_each(|it| self.store.put(&it, source.manifest_of(point).into_bytes())) {
             Err(problem) if is_of_store(&problem) && !is_unknown(&problem) => {
                 self.watcher.remark(&format!("an old listing of this disk would go unnoticed: {problem}"));
                 Ok(())
@@ -97,6 +100,43 @@ impl Backups<'_> {
             outcome => outcome,
         }
     }
+
+    /// Comes before the point is deleted.
+    pub(crate) fn unname_newest(&self, source: &Source, point: &Point) -> Result<()> {
+        let mut objects = vec![source.newest()];
+        for object in names_of(point) {
+            if self.named_by(&object)?.is_some_and(|(named, _)| named == *source) {
+                objects.push(object);
+            }
+        }
+        self.store.delete(objects)
+    }
+
+    /// Fails if the listing lacks a point just before the first one after this time. That could be the one that is meant.
+    pub(crate) fn check_has_no_gap(&self, history: &History, time: u64) -> Result<()> {
+        let Some(next) = history.points().find(|it| it.time > time) else { return Ok(()) };
+        let previous = match self.manifest(&history.source, next) {
+            Err(problem) if is_unknown(&problem) => return Err(problem),
+            manifest => manifest.ok().and_then(|it| it.previous),
+        };
+        let is_listed =
+            |name: &String| parse_name(name).is_none_or(|(_, it)| history.all.contains_key(&it.id));
+        match previous.filter(|it| !is_listed(it)) {
+            Some(name) if self.store.find(&name, usize::MAX)?.is_some() => {
+                Err(self.store.outdated(&history.source.points(), format!("it lacks {name}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn parse_name(manifest: &str) -> Option<(Source, Point)> {
+    let (source, name) = Source::of(manifest)?;
+    Some((source, Point::parse(name)?))
+}
+
+fn names_of(point: &Point) -> impl Iterator<Item = String> {
+    [&point.name_digest].into_iter().chain(&point.group_digest).map(|it| newest_with(it))
 }
 
 impl History {

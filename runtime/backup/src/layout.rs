@@ -5,6 +5,7 @@
 //! | `_store/KEY` | nothing, encrypted. This *sign* shows that this is the store, and that the key fits. |
 //! | `_clusters/CLUSTER` | the cluster's anchor, the day, and digests of its voters' addresses. They [keep a copy out](crate::original). |
 //! | `_newest/CLUSTER/DISK` | the name of the disk's newest manifest, if it is there at all. It gives an old listing away. |
+//! | `_newest/names/DIGEST` | the same, for the last disk that was stored under a name or in a group |
 //! | `_points/CLUSTER/DISK/POINT.CHAIN.PARENT.TIME.POLICY.NAME.GROUP` | a point's [`Manifest`] |
 //! | the same, and `.receipt` | the manifest again, or from release 0.4.0 nothing. So a lost manifest neither hides its point nor costs it. |
 //! | `_points/CLUSTER/DISK/MARK.POINT.NONCE` | nothing. It is a [`Mark`]. |
@@ -101,6 +102,9 @@ pub(crate) struct Manifest {
     pub(crate) may_have_lost_data: bool,
     #[serde(default)]
     pub(crate) has_parity: bool,
+    /// The name of the manifest that was the disk's newest before this one. It gives a gap in a listing away.
+    #[serde(default)]
+    pub(crate) previous: Option<String>,
 }
 
 /// The disks that were taken at one moment.
@@ -145,6 +149,11 @@ mod as_text {
     pub(super) fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Checksum, D::Error> {
         String::deserialize(input)?.parse().map_err(D::Error::custom)
     }
+}
+
+/// The object that names the newest manifest with this digest of a name or a group.
+pub(crate) fn newest_with(digest: &str) -> String {
+    format!("{NEWEST}/names/{digest}")
 }
 
 impl Source {

@@ -19,10 +19,19 @@ impl Backups<'_> {
     pub(crate) fn check_store_for(&self, cluster: &dyn Cluster) -> Result<()> {
         self.check_store()?;
         let (admin, name) = (cluster.admin(), format!("{CLUSTERS}/{}", cluster.admin().cluster()));
-        let stored = unless_refused(self.store.find(&name, MAX_RECORD_BYTES))?.unwrap_or_default();
+        let Learned { addresses, anchor } = admin.whereabouts()?;
+        // A cluster none of whose nodes has ever moved cannot be told from a copy anyway.
+        let stored = match self.store.find(&name, MAX_RECORD_BYTES) {
+            Err(problem) if anchor != Anchor::default() && is_refusal(&problem) => {
+                let next = format!(
+                    "let this key read {name}; or if no copy of this cluster runs, delete that object"
+                );
+                return Err(Problem { code: MAY_BE_COPY.to_owned(), ..problem }.next(next));
+            }
+            found => unless_refused(found)?.unwrap_or_default(),
+        };
         let stored = String::from_utf8_lossy(&stored);
         let words = Vec::from_iter(stored.split_whitespace());
-        let Learned { addresses, anchor } = admin.whereabouts()?;
         let has_stayed = |it: &String| words.contains(&&*digest(it)) && admin.has_anchor_at(it, anchor);
         let is_known = words.first().is_none_or(|it| *it == anchor.to_string());
         if anchor == Anchor::NOWHERE || !(is_known || addresses.iter().any(has_stayed)) {
@@ -40,10 +49,14 @@ impl Backups<'_> {
     }
 }
 
+fn is_refusal(problem: &Problem) -> bool {
+    is_of_store(problem) && !is_unknown(problem)
+}
+
 /// A store that has archived the record, or lets no object be overwritten, must still take backups.
 fn unless_refused<T: Default>(outcome: Result<T>) -> Result<T> {
     match outcome {
-        Err(problem) if is_of_store(&problem) && !is_unknown(&problem) => Ok(T::default()),
+        Err(problem) if is_refusal(&problem) => Ok(T::default()),
         outcome => outcome,
     }
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::history::{History, common_times};
 use crate::layout::{DATA, Mark, PointId, Source};
+use crate::original::MAY_BE_COPY;
 use crate::store::is_unknown;
 use crate::{Backups, Cluster, DAMAGED, Result, Selection, digest};
 
@@ -122,8 +123,8 @@ impl Backups<'_> {
         let mut history = history.clone();
         // The second round is for a diff that has been added meanwhile. A later one misses its parent, and withdraws.
         for _ in 0..2 {
-            if history.named_newest.as_ref().is_some_and(|it| it.chain == chain) {
-                self.store.delete(vec![source.newest()])?;
+            if let Some(newest) = history.named_newest.as_ref().filter(|it| it.chain == chain) {
+                self.unname_newest(source, newest)?;
             }
             let points = history.points_of(chain).rev();
             self.store
@@ -152,7 +153,7 @@ impl Backups<'_> {
         self.store.delete(marks.into_iter().flat_map(|it| history.objects_of_marks(it, chain)).collect())
     }
 
-    /// The chains of one disk, or those whose points are all older than `before`. The cluster is asked for only if the
+    /// The chains of one disk, or those whose points are all older than `before`. The cluster is needed only if the
     /// disk is given without its id.
     pub fn chains_to_forget<C: Cluster>(
         &self,
@@ -161,8 +162,17 @@ impl Backups<'_> {
         before: Option<u64>,
     ) -> Result<Doomed> {
         let (history, mut doomed) = (self.one_disk(selection, None)?, Doomed::default());
+        let cluster = cluster();
+        // A copy would take its original's points for its own.
+        if let Ok(cluster) = &cluster
+            && history.source.cluster == cluster.admin().cluster().to_string()
+            && let Err(problem) = self.check_store_for(cluster)
+            && problem.code == MAY_BE_COPY
+        {
+            return Err(problem);
+        }
         if let Some((name, None)) = selection.name_and_id() {
-            cluster().and_then(|cluster| self.check_name(&cluster, name, &history)).map_err(|problem| {
+            cluster.and_then(|cluster| self.check_name(&cluster, name, &history)).map_err(|problem| {
                 problem
                     .next(format!("if that is the disk that you mean, give {name}:{}", history.source.disk))
             })?;

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use paddock_admin_types::{Disk, Kind, Problem};
 use paddock_diff::{DiffError, Merge, Reader};
+use paddock_membership::MirrorPoint;
 use serde::Serialize;
 
 use crate::history::History;
@@ -50,12 +51,12 @@ impl Backups<'_> {
             let manifest = lineage.last().expect("a lineage has its own point").1.clone();
             let merge = self.merge(&history.source, &lineage, &|_| ());
             let mut settings = manifest.settings.clone();
-            let withheld = self.labels_to_withhold(cluster, &manifest, name)?;
+            let withheld = self.labels_to_withhold(cluster, &history.source, &manifest, name)?;
             settings.labels.retain(|key, _| !withheld.contains(key));
             let id = cluster.import(name, &mut merge?.with_settings(settings), None)?;
             for key in withheld {
                 self.watcher.remark(&format!(
-                    "{name} did not get the label {key}, so that it does not join the group of {}\n  \
+                    "{name} did not get the label {key}, so that it does not join the group or mirror of {}\n  \
                      if it is to replace that disk, add the label with paddock disk label",
                     manifest.disk
                 ));
@@ -70,22 +71,27 @@ impl Backups<'_> {
             .map_err(|problem| during(format!("cannot restore {name} from the point {}", point.id), problem))
     }
 
-    /// A copy beside its original is no further disk of the VM, so it gets no label by which a policy forms groups.
+    /// A copy beside its original is no further disk of the VM, so it gets no label by which a policy forms groups. Another
+    /// host may have the mirrors' policies, so any label of a mirrored original may be one that those use.
     fn labels_to_withhold(
         &self,
         cluster: &dyn Cluster,
+        source: &Source,
         manifest: &Manifest,
         name: &str,
     ) -> Result<BTreeSet<String>> {
-        let mut keys =
-            BTreeSet::from_iter(self.config.policies.values().filter_map(|it| it.group_by.clone()));
-        keys.retain(|key| key != "project" && manifest.settings.labels.contains_key(key));
-        if keys.is_empty() || name == manifest.disk {
-            return Ok(BTreeSet::new());
+        let mut original = find_disk(cluster, &manifest.disk)?;
+        if original.is_none() && source.cluster == cluster.admin().cluster().to_string() {
+            original = cluster.admin().disks()?.into_iter().find(|it| it.id == source.disk);
         }
-        let labels = find_disk(cluster, &manifest.disk)?.map(|it| it.labels).unwrap_or_default();
-        keys.retain(|key| labels.get(key) == manifest.settings.labels.get(key));
-        Ok(keys)
+        let Some(original) = original.filter(|_| name != manifest.disk) else { return Ok(BTreeSet::new()) };
+        let is_mirrored = original.snapshots.iter().any(|it| MirrorPoint::of_snapshot(&it.name).is_some());
+        let forms_groups = |key| self.config.policies.values().any(|it| it.group_by.as_ref() == Some(key));
+        let shared =
+            original.labels.iter().filter(|&(key, value)| manifest.settings.labels.get(key) == Some(value));
+        let keys =
+            shared.map(|(key, _)| key).filter(|&key| key != "project" && (is_mirrored || forms_groups(key)));
+        Ok(keys.cloned().collect())
     }
 
     pub(crate) fn read_lineage<'h>(

@@ -1,11 +1,13 @@
 //! Finds the points that an operator means, and lists them.
 
+use std::collections::BTreeSet;
+
 use paddock_admin_types::{Kind, Problem};
 use paddock_diff::Settings;
 use serde::Serialize;
 
 use crate::history::{Condition, History};
-use crate::layout::{Manifest, Point, Source};
+use crate::layout::{Manifest, Point, Source, newest_with};
 use crate::store::is_of_store;
 use crate::{Backups, DAMAGED, Result, digest, in_parallel};
 
@@ -123,7 +125,17 @@ impl Backups<'_> {
         // The listing may lack the very point, so a disk that has any is looked at.
         let at_any_time = Selection { point: None, at: None, ..selection.clone() };
         listed.retain(|history| !at_any_time.points_of(history).is_empty());
-        let checked = in_parallel(&listed, PARALLEL_REQUESTS, |it| self.history(&it.source));
+        let mut sources = BTreeSet::from_iter(listed.into_iter().map(|it| it.source));
+        // It may lack the whole disk too.
+        for name in
+            selection.name_and_id().map(|(name, _)| name).into_iter().chain(selection.group.as_deref())
+        {
+            sources.extend(self.named_by(&newest_with(&digest(name)))?.map(|(source, _)| source));
+        }
+        let checked = in_parallel(&Vec::from_iter(sources), PARALLEL_REQUESTS, |source| {
+            let history = self.history(source)?;
+            selection.at.map_or(Ok(()), |time| self.check_has_no_gap(&history, time)).map(|()| history)
+        });
         let mut histories = checked.into_iter().collect::<Result<Vec<_>>>()?;
         histories.retain(|history| !selection.points_of(history).is_empty());
         Ok(histories)

@@ -74,7 +74,7 @@ impl Backups<'_> {
         let Order { disk, snapshot, .. } = *order;
         let base = self.find_base(history, order)?;
         if let Some(base) = base.as_ref().filter(|base| !base.ends_chain) {
-            match self.send_point(cluster, &history.source, order, Some(base)) {
+            match self.send_point(cluster, history, order, Some(base)) {
                 // The disk may have been rolled back past the base, or another runner has removed that.
                 Err(problem) if matches!(problem.kind, Kind::Conflict | Kind::NotFound) => {
                     self.watcher.remark(&format!("{} needs a full backup: {}", disk.name, problem.message));
@@ -92,7 +92,7 @@ impl Backups<'_> {
             );
             Some((base.point.chain, diff.ok()?.checksum))
         });
-        let (point, manifest) = self.send_point(cluster, &history.source, order, None)?;
+        let (point, manifest) = self.send_point(cluster, history, order, None)?;
         if let Some((chain, _)) = derived.filter(|&(_, checksum)| checksum != manifest.checksum) {
             self.mark(&history.source, Mark::Differs, chain)?;
             return Err(Problem::new(Kind::Failed, "chain_differs", "its last chain has missed a change")
@@ -193,10 +193,11 @@ impl Backups<'_> {
     fn send_point(
         &self,
         cluster: &dyn Cluster,
-        source: &Source,
+        history: &History,
         &Order { policy, disk, snapshot, group, .. }: &Order,
         base: Option<&Base>,
     ) -> Result<(Point, Manifest)> {
+        let source = &history.source;
         let id = PointId { snapshot: snapshot.id, nonce: rand::random() };
         let point = Point {
             id,
@@ -211,6 +212,7 @@ impl Backups<'_> {
         let since = base.map(|it| (it.snapshot, Some(it.manifest.checksum)));
         let manifest = Manifest {
             group: group.cloned(),
+            previous: history.points().rfind(|it| it.id < id).map(|it| source.manifest_of(it)),
             ..self.store_snapshot(cluster, (&folder, true), disk, snapshot, since)?
         };
         let persistent = self.through(self.store.persistent());
@@ -262,6 +264,7 @@ impl Backups<'_> {
                 checksum: exported.checksum,
                 settings: settings_of(disk),
                 group: None,
+                previous: None,
                 key: self.keys.fingerprint(),
                 data_bytes: exported.data_bytes,
                 may_have_lost_data: exported.may_have_lost_data,

@@ -123,8 +123,8 @@ fn retention_deletes_only_whole_chains_and_only_the_policy_s_own_snapshots_and_p
     assert_eq!(rig.admin().disk("vm").unwrap().snapshots.len(), 4);
     assert_eq!(
         objects(&rig, "").len(),
-        3 + 3 * 4,
-        "a sign, the cluster's whereabouts, the newest point's name, and four points"
+        4 + 3 * 4,
+        "a sign, the cluster's whereabouts, the newest point's two names, and four points"
     );
     assert!(restored(&rig, "vm") == nights.guest.image);
 }

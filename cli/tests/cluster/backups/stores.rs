@@ -87,6 +87,53 @@ fn a_listing_that_is_old_or_cannot_be_continued_restores_no_old_point_and_delete
 }
 
 #[test]
+fn a_listing_that_lacks_a_whole_disk_or_a_point_in_the_middle_restores_no_older_point() {
+    let rig = small_cluster(1);
+    let store = faulty_store(&rig);
+    rig.run("disk create vm 1M");
+    rig.run("backup now vm --group web");
+    let old = store.state().objects.clone();
+    rig.run("disk remove vm --with-snapshots --yes");
+    rig.run("disk create vm 1M");
+    let [_, middle, _] = [(); 3].map(|()| {
+        super::policies::await_next_second();
+        rig.json::<Vec<serde_json::Value>>("backup now vm --group web").remove(0)
+    });
+    let mut gap = store.state().objects.clone();
+    gap.retain(|key, _| !key.contains(&format!("/{}.", middle["point"].as_str().unwrap())));
+    let time = humantime::format_rfc3339(
+        std::time::UNIX_EPOCH + Duration::from_secs(middle["time"].as_u64().unwrap()),
+    );
+    rig.run("disk remove vm --with-snapshots --yes");
+
+    for (listed, line) in
+        [(&old, "vm".to_owned()), (&old, "--group web".to_owned()), (&gap, format!("vm:2 --at {time}"))]
+    {
+        store.during(&Fault::ListsOld(listed.clone()), || {
+            refused(&rig, &format!("backup restore {line}"), "store")
+        });
+    }
+}
+
+#[test]
+fn a_listing_that_lacks_a_point_of_release_0_4_0_restores_no_older_one() {
+    let rig = small_cluster(1);
+    let store = faulty_store(&rig);
+    rig.run("disk create vm 1M");
+    rig.run("backup now vm");
+    let old = store.state().objects.clone();
+    rig.run("backup now vm");
+    // That release writes none of those.
+    store.state().objects.retain(|key, _| !key.contains("/_newest/"));
+
+    let restore = store.during(&Fault::ListsOld(old), || rig.attempt("backup restore vm --as copy"));
+
+    paddock_known_issue::expect_failure("an older point", || {
+        assert!(!restore.status.success(), "an older point")
+    });
+}
+
+#[test]
 fn a_newest_point_that_has_vanished_is_not_passed_over() {
     let rig = small_cluster(1);
     let (store, mut guest) = (faulty_store(&rig), Guest::new(&rig, MIB));

@@ -116,15 +116,25 @@ fn a_copy_writes_nothing_to_its_original_s_stores_and_a_node_that_moves_stops_no
     let files = || succeed(Command::new("find").arg(site.path("stores")).args(["-printf", "%p %T@\n"]));
     let before = files();
 
-    for line in ["backup now vm", "backup run --once", "mirror run --once", "mirror demote dr"] {
+    let forget = ["backup forget vm --yes", "backup forget vm:1 --yes"];
+    for line in
+        ["backup now vm", "backup run --once", "mirror run --once", "mirror demote dr"].iter().chain(&forget)
+    {
         let said = copy.refusal("", line);
         assert!(said.contains("may be a copy") && said.contains("delete _clusters/"), "{line}: {said}");
     }
 
     assert_eq!(files(), before);
+    let record = fs::read_dir(site.path("stores/backups/_clusters")).unwrap().next().unwrap().unwrap().path();
+    fs::remove_dir_all(site.path("stores/backups/_clusters")).unwrap();
+    // The store refuses to read an object beneath a file.
+    fs::write(record.parent().unwrap(), "").unwrap();
+    assert!(copy.refusal("", "backup now vm").contains("let this key read _clusters/"));
     fs::remove_dir_all(site.path("stores/mirrors/_clusters")).unwrap();
     copy.run("mirror status");
-    assert!(site.path("stores/mirrors/_clusters").exists());
+    // The same goes for a store that only release 0.4.0 has used.
+    let is_taken = site.path("stores/mirrors/_clusters").exists();
+    paddock_known_issue::expect_failure("it passes", || assert!(!is_taken, "it passes for the original"));
 }
 
 #[test]
