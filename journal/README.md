@@ -133,7 +133,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [A wave's stalls](wave-stalls.md) | Why did a wave with stand-ins stall guests longer than one without? |
 | [Attacking stand-ins and many drives](attacking-waves-and-drives.md) | What broke when both met mixed faults on real processes? |
 | [The model](model.md) | How are the replication rules checked apart from their code? |
-| [A model of mirrors](mirror-model.md) | Which protocol should the two sites follow, and what has the search found in it and in the old one? |
+| [A model of mirrors](mirror-model.md) | Which protocol do the two sites follow, and what has the search found in it and in the old one? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
 | [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? *Superseded.* |

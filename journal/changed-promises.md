@@ -154,7 +154,7 @@ In 0.5.0, V163 has an exception: a disk that is restored beside its original doe
 A disk that may have lost data no longer opens for a new client until its loss is acknowledged, and its raw export needs `--unmarked`. `disk import` refuses a backup that has the length of a raw image, without `--backup`. [The decision](binding-marks.md) has the reasons.
 
 `disk import` also needs an option for an image without known headers, and `disk apply` needs `--force` for a diff of Ceph whose snapshot is not named after its disk. [The bug's entry](bugs/import-trusts-what-it-cannot-check.md) has the reasons.
-That only one site of a mirror can be promoted after a demotion is promised only [if both run 0.5.0](bugs/both-sites-open-beside-0-4-0.md). It never held for 0.4.0.
+That only one site of a mirror can be promoted after a demotion now holds beside 0.4.0 too. The price is that V150, a planned move, [needs format 5 at the source and 0.5.0 at the standby](mirror-model.md#beside-release-040). A restore no longer falls back on the pool `default`.
 
 In 0.5.0, V3 is stronger: [a stale epoch is served for at most a lease](pledges.md), even if most grantors are cut off. V25 is **weaker** for that. If most voters are lost in the last step of an epoch, running guests wait until they are back.
 

@@ -1,5 +1,7 @@
 # Handing a group over
 
+**Superseded by [records and permits](mirror-model.md).**
+
 ## The problem
 
 After a demotion, either site may open the group without force: the standby to finish the move, and the source to call it off. Each decided by one listing, opened its disks, and only then told the store.
@@ -18,7 +20,7 @@ Only the last was built.
 | Whoever opens the group first takes the demoted source's claim away. | Chosen. |
 
 A cache can hide that a file has come, but opening a file that has gone fails. So the evidence for a promotion is an object that is present, and the other site's step deletes it. Release 0.4.0 writes the same claim, so the store's layout is unchanged.
-Two commands may both read that claim before either deletes it. So each writes its own claim and lists once more before it opens anything. [The module](../runtime/backup/src/mirror/promote.rs) has the steps.
+Two commands may both read that claim before either deletes it. So each writes its own claim and lists once more before it opens anything.
 
 ## What it costs, and what remains
 

@@ -230,6 +230,11 @@ These files still tell of an open case, which a later design has cured.
 - [A standby's data reached gateways and projects that had no right to it](standby-leaks-to-another-project.md)
 - [A project's snapshot blocked every planned move, and its label was unquoted in advice](project-s-names-disturb-a-mirror.md)
 - [A standby dated some points by their arrival](standby-dates-a-point-by-its-arrival.md)
+- [An old listing hid a whole disk, or the point that `--at` meant](old-listing-hides-a-disk-or-a-point.md)
+- [A mirror turned a project's own limit into a ceiling](mirrored-limit-becomes-a-ceiling.md)
+- [A demotion beside the service copied its disks in full](demotion-copies-disks-in-full.md)
+- [A test restore joined its original's mirror, and a missing pool went unnoticed](test-restore-joins-the-mirror.md)
+- [A new disk overwrote the last copy of a removed one](new-disk-overwrites-a-removed-one-s-copy.md)
 - [Four ways in which a mirrored group stalled](mirrored-groups-stall.md)
 - [A planned move opened a standby that had lost data](standby-with-lost-data-is-promoted.md)
 - [A rehearsal's clone that got the mirror's label was not mirrored](kept-rehearsal-clone-is-not-mirrored.md)

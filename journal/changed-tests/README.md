@@ -159,3 +159,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [Tests that changed with the parity of backups](backups-have-parity.md)
 - [A packet that outlasted a blackout](packet-outlasts-a-blackout.md)
 - [Two slow hosts followed the log by chance](slow-hosts-by-chance.md)
+- [Tests that changed when mirrors got records](mirrors-have-records.md)

@@ -8,7 +8,9 @@ use paddock_topology::Topology;
 use paddock_types::{DiskId, GatewayId, LayerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bound, Disk, Disks, Group, GroupId, Layer, Layers, LoggedFloors, LostHints, Trash};
+use crate::{
+    Bound, Disk, Disks, Group, GroupId, Layer, Layers, LoggedFloors, LostHints, MirrorRecord, Trash,
+};
 
 /// The disks with their layers and snapshots, on top of the [`Topology`] that stores them. Cloning it is cheap, and
 /// shares memory.
@@ -25,6 +27,9 @@ pub struct Catalogue {
     pub floors: OrdMap<DiskId, LoggedFloors>,
     /// No list is empty.
     pub bounds: OrdMap<DiskId, Vec<Bound>>,
+    /// By the digest of the names of the mirror and the group.
+    #[serde(default, with = "paddock_types::added")]
+    pub mirror_records: OrdMap<u64, MirrorRecord>,
 }
 
 impl Deref for Catalogue {
@@ -47,6 +52,7 @@ impl Catalogue {
             lost_hints: LostHints::default(),
             floors: OrdMap::new(),
             bounds: OrdMap::new(),
+            mirror_records: OrdMap::new(),
         }
     }
 

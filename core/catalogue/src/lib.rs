@@ -42,7 +42,8 @@ pub use lazy_box::{LazyBox, StaticDefault};
 pub use logged_floors::{FAILING_BLOCKS, Floor, LoggedFloors};
 pub use lost_hints::LostHints;
 pub use mirror::{
-    DATED_POINTS, MIRRORS, MirrorMark, MirrorPoint, MirrorSide, UNAUDITED_ROUTINE, is_scheduled,
+    DATED_POINTS, MIRROR_RECORDS, MIRRORED_LIMITS, MIRRORS, MirrorMark, MirrorPoint, MirrorRecord,
+    MirrorSide, UNAUDITED_ROUTINE, is_scheduled,
 };
 pub use owners::{
     Access, Attachment, BitmapBase, GuestHistory, Hold, Key, KeyState, LatestClient, Migration, Origin,

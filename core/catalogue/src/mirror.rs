@@ -1,4 +1,4 @@
-//! What a disk is to its mirror, and the names of the snapshots that runners take.
+//! What a group and a disk are to their mirror, and the names of the snapshots that runners take.
 
 use paddock_state_base::{Feature, Format, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
@@ -10,9 +10,34 @@ pub const MIRRORS: Feature = Feature::since(Format::FOURTH);
 pub const UNAUDITED_ROUTINE: Feature = Feature::since(Format::FOURTH);
 /// A mark has the time at which the source took its point.
 pub const DATED_POINTS: Feature = Feature::since(Format::FIFTH);
+/// Each group has a [`MirrorRecord`], and each copy names its original.
+pub const MIRROR_RECORDS: Feature = Feature::since(Format::FIFTH);
+/// A standby's disk takes over whether its limits are its project's or an operator's.
+pub const MIRRORED_LIMITS: Feature = Feature::since(Format::FIFTH);
+
+/// Where a group stands at this site. It outlasts the group's disks. The crate `paddock-mirror` decides each change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MirrorRecord {
+    /// Each change raises it. It is 0 while the log has no record.
+    pub version: u64,
+    /// `None` while the site lacks the group, as after the removal of a source's last disk.
+    pub side: Option<MirrorSide>,
+    /// Each stretch as the source has a higher one, which its points bear.
+    pub term: u32,
+    /// A demoted group's last point, which also names its permits.
+    pub last: Option<MirrorPoint>,
+    /// The point at which the site last went from standby to source.
+    pub base: Option<MirrorPoint>,
+    /// The term that a forced promotion has begun, until the site follows or loses the group.
+    pub forced: Option<u32>,
+    /// A last point of the other site, at which this one will never open the group without force.
+    pub declined: Option<MirrorPoint>,
+    /// The other site's cluster, and the version of its newest record on which a change has rested.
+    pub heard: Option<(u64, u64)>,
+}
 
 /// The disks of one group get their marks in one event, so they always agree on their newest whole point.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MirrorMark {
     /// A digest of the names of the mirror and the group.
     pub group: u64,
@@ -26,10 +51,14 @@ pub struct MirrorMark {
     /// When the source took the point, in milliseconds since 1970. A standby's own snapshot shows only when it arrived.
     #[serde(default, with = "paddock_types::added")]
     pub taken_ms: Option<u64>,
+    /// Stands for the disk that this one is a copy of, through every move. It is the disk's own, so a later mark without
+    /// one keeps it.
+    #[serde(default, with = "paddock_types::added")]
+    pub original: Option<u64>,
 }
 
 /// Within one term, a disk goes through these in order. A disk that has never had a mark is a source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum MirrorSide {
     Source,
     /// It admits no guest, and may have data that the other site lacks.
@@ -39,9 +68,10 @@ pub enum MirrorSide {
 }
 
 /// One moment of a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MirrorPoint {
     pub term: u32,
+    /// The time in milliseconds, or higher. A last point has a random one from [`Self::LEAST_LAST`] on.
     pub number: u64,
 }
 
@@ -51,6 +81,13 @@ pub fn is_scheduled(snapshot: &str) -> bool {
 }
 
 impl MirrorPoint {
+    pub const LEAST_LAST: u64 = 1 << 63;
+
+    /// Whether it comes from a demotion, and so ends its term.
+    pub fn is_last(self) -> bool {
+        self.number >= Self::LEAST_LAST
+    }
+
     pub fn snapshot(self, group: u64) -> String {
         format!("auto.mirror.{group:016x}.{}.{}", self.term, self.number)
     }

@@ -233,7 +233,8 @@ commands! {
     SetPoolQuota { project: String, pool: String, bytes: Option<u64> }
         => credentials::set_pool_quota(project, pool, *bytes),
     /// Takes a group of disks to the next step of its mirror: all of them, or none.
-    SetMirrorMark { disks: Vec<DiskId>, mark: crate::MirrorMark } => mirrors::set_mirror_mark(disks, *mark),
+    SetMirrorMark { disks: Vec<DiskId>, mark: Box<crate::MirrorMark> }
+        => mirrors::set_mirror_mark(disks, **mark),
     /// [`Self::BeginApply`], for a standby only.
     BeginMirrorDiff { disk: DiskId, size: u64, copy: CopyId, base: Option<SnapshotId> }
         => mirrors::begin_mirror_diff(*disk, *size, *copy, *base),
@@ -244,6 +245,15 @@ commands! {
         => disks::snapshot_import(*disk, *copy, snapshot),
     /// Marks the disk that this copy has yet to finish, since the copy's source may have lost data.
     MarkCopy { disk: DiskId, copy: CopyId } => disks::mark_copy(*disk, *copy),
+    /// Replaces that version of a mirrored group's record, and gives these disks the mark: all of that, or nothing.
+    SetMirrorRecord {
+        replaces: u64,
+        record: Box<crate::MirrorRecord>,
+        disks: Vec<DiskId>,
+        mark: Box<crate::MirrorMark>,
+    } => mirrors::set_mirror_record(*replaces, **record, disks, **mark),
+    /// Gives a standby's disk the limits that its project has set, beneath those of an operator.
+    MirrorLimits { disk: DiskId, limits: Limits, ceiling: Limits } => mirrors::mirror_limits(*disk, *limits, *ceiling),
 }
 
 impl Command {

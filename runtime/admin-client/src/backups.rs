@@ -1,7 +1,7 @@
 //! The requests of the runners of backups and mirrors.
 
 use http::Method;
-use paddock_admin_types::{BackupReport, Disk, NewMirrorMark};
+use paddock_admin_types::{BackupReport, Disk, MirrorRecord, MirroredLimits, NewMirrorMark, NewMirrorRecord};
 use paddock_contacts::{Anchor, Learned};
 
 use crate::contacts::Contacts;
@@ -31,6 +31,19 @@ impl Client {
 
     pub fn set_mirror_mark(&self, new: &NewMirrorMark) -> Result<()> {
         self.send(&Request::new(Method::POST, "/mirror-marks").with(new))
+    }
+
+    /// Those of the groups whose digests begin with these digits.
+    pub fn mirror_records(&self, digits: &str) -> Result<Vec<MirrorRecord>> {
+        self.send(&Request::new(Method::GET, format!("/mirror-records/{digits}")))
+    }
+
+    pub fn set_mirror_record(&self, new: &NewMirrorRecord) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/mirror-records").with(new))
+    }
+
+    pub fn set_mirrored_limits(&self, disk: &str, limits: &MirroredLimits) -> Result<()> {
+        self.send(&Request::new(Method::PUT, format!("/mirrored-limits/{}", escaped(disk))).with(limits))
     }
 
     /// Removes a runner's own snapshot, unless that is being read. No project's credential may ask for this.

@@ -84,6 +84,12 @@ super::json! {
         /// When the source took the snapshot that `mirror` names, in milliseconds since 1970, if that is known.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub mirror_taken_ms: Option<u64>,
+        /// Stands for the disk that a mirror has made this one a copy of, if that is known.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mirror_original: Option<String>,
+        /// If the disk's project has set other limits than an operator's: the operator's, which the project cannot raise.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub ceiling: Option<Limits>,
     }
 
     /// What became of a disk's lost blocks.

@@ -43,7 +43,7 @@ pub use disk::{
 pub use drive::{Drive, DriveCounts, Growth, NewDrive};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, StandIns, Wave};
-pub use mirror::{MirrorMark, MirrorSide, NewMirrorMark};
+pub use mirror::{MirrorMark, MirrorRecord, MirrorSide, MirroredLimits, NewMirrorMark, NewMirrorRecord};
 pub use node::{
     Boot, Diagnostics, EpochRecord, Intent, JoinPreview, NewNode, Node, NodeAddress, NodeChange, NodeState,
     Preview, Scrub, VoterState, WebPageAddress,

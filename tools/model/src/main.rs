@@ -33,7 +33,7 @@ enum OtherModel {
 
 #[derive(Args)]
 struct MirrorArguments {
-    #[arg(long, default_value = "proposed")]
+    #[arg(long, default_value = "present")]
     protocol: Protocol,
     /// The first seed.
     #[arg(long, default_value_t = 0)]

@@ -1,4 +1,4 @@
-//! The proposed protocol of mirrors keeps its promises, and needs each of its rules. That of release 0.4.0 has its bugs.
+//! The protocol of mirrors keeps its promises, and needs each of its rules. That of release 0.4.0 has its bugs.
 
 use clap::ValueEnum;
 use paddock_model::mirror::Kind::*;
@@ -7,8 +7,8 @@ use paddock_model::mirror::{Breach, Flaw, Kind, Protocol, Search};
 const SEEDS: u64 = 50_000;
 
 #[test]
-fn the_proposed_protocol_breaks_no_promise_in_long_runs() {
-    assert_eq!(Search::new(Protocol::Proposed, None).draw(0..10_000).next().map(|it| it.to_string()), None);
+fn the_protocol_breaks_no_promise_in_long_runs() {
+    assert_eq!(Search::new(Protocol::Present, None).draw(0..10_000).next().map(|it| it.to_string()), None);
 }
 
 #[test]
@@ -18,29 +18,35 @@ fn an_upgrade_breaks_no_promise_in_long_runs() {
 
 #[test]
 fn no_single_act_breaks_a_promise_whatever_the_runners_see() {
-    let states = Search::new(Protocol::Proposed, None).visit_all(1).unwrap();
+    let states = Search::new(Protocol::Present, None).visit_all(1).unwrap();
     assert!(states > 1000, "the model reaches only {states} states");
 }
 
 #[test]
 fn finishing_a_move_and_calling_it_off_exclude_each_other_in_every_order_of_their_steps() {
     let kinds = vec![Demote, Promote, Pause];
-    let search = Search { kinds, ..Search::new(Protocol::Proposed, None) };
-    let states = search.visit_all(3).unwrap();
+    let search = Search { kinds, ..Search::new(Protocol::Present, None) };
+    let states = search.visit_all_after_demotion(2).unwrap();
     assert!(states > 1000, "the model reaches only {states} states");
-    let found = Search { flaw: Some(Flaw::ReadsPermitOnce), ..search }.visit_all(3).unwrap_err();
+    let found =
+        Search { flaw: Some(Flaw::ReadsPermitOnce), ..search }.visit_all_after_demotion(2).unwrap_err();
     assert_eq!(found.breach, Breach::OpenAtBothSites);
 }
 
 #[test]
 fn each_flaw_breaks_a_promise() {
     for &flaw in Flaw::value_variants() {
-        let protocol = if flaw.is_of_upgrade() { Protocol::Upgrade } else { Protocol::Proposed };
-        let mut search = Search::new(protocol, Some(flaw));
+        let mut search = Search::new(Protocol::Present, Some(flaw));
         // Among all kinds, these are too rare for a quick test.
         match flaw {
-            Flaw::IgnoresDescent => search.kinds = vec![Write, Remove, ForcePromote, ForceRejoin, OldListing],
-            Flaw::DatesBySnapshot => search.kinds = vec![Write, Regroup, Pause],
+            Flaw::TrustsOlderNotes => search.kinds = vec![ForcePromote, Remove, Pause, OldListing],
+            Flaw::IgnoresVersion | Flaw::ReadsPermitOnce => {
+                search.kinds = vec![Write, Demote, Promote, Pause]
+            }
+            Flaw::WritesPermitsAgain => search.kinds = vec![Demote, Promote, Pause, CutListing],
+            Flaw::PromotesPartOfGroup | Flaw::FollowsAsIfWhole => {
+                search.kinds = vec![Write, Make, Remove, Demote, Promote]
+            }
             _ => {}
         }
         let found = search.draw(0..SEEDS).next().unwrap_or_else(|| panic!("{flaw:?} does no harm"));

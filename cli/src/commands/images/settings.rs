@@ -33,14 +33,23 @@ impl Copier<'_> {
         Ok(restored)
     }
 
-    /// The cluster that replaces a lost one may have other pools, which must not hold up a restore.
+    /// The default pool may be too small or too slow for the disk. Only a mirror, which nobody can ask, falls back on it.
     fn pool_to_restore(&self, kept: Option<String>) -> Outcome<Option<String>> {
         let Some(kept) = kept.filter(|_| self.pool.is_none()) else { return Ok(self.pool.clone()) };
-        let exists = self.admin.pools()?.iter().any(|it| it.name == kept);
-        if !exists {
-            remark!("note: this cluster has no pool {kept:?}, so the disk goes to the default one");
+        if self.admin.pools()?.iter().any(|it| it.name == kept) {
+            return Ok(Some(kept));
         }
-        Ok(exists.then_some(kept))
+        if self.mark.is_none() {
+            return Err(Problem::new(
+                Kind::NotFound,
+                "no_such_pool",
+                format!("this cluster has no pool {kept:?}"),
+            )
+            .because("the backup's disk was in that pool")
+            .next("add --pool with one from paddock pool list, such as --pool default"));
+        }
+        remark!("note: this cluster has no pool {kept:?}, so the disk goes to the default one");
+        Ok(None)
     }
 
     /// Adds the way out for a disk from a backup without settings, which no project's trust can open.
@@ -69,7 +78,12 @@ impl Restored {
     /// A restricted disk is closed to its project's trusted gateways too, so it is attached to the copy's alone.
     pub(super) fn before_writing(&self, admin: &Client, disk: &Disk) -> Outcome {
         if let Some(mark) = self.mark.clone() {
-            admin.set_mirror_mark(&NewMirrorMark { disks: vec![disk.exact_name()], mark, taken_ms: None })?;
+            admin.set_mirror_mark(&NewMirrorMark {
+                disks: vec![disk.exact_name()],
+                mark,
+                taken_ms: None,
+                original: None,
+            })?;
         }
         if self.settings.privacy != Privacy::Restricted {
             return Ok(());

@@ -1,8 +1,10 @@
 //! A small S3 server that misbehaves as real ones and their proxies do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -57,6 +59,8 @@ pub(super) struct State {
     pub(super) deleted: Objects,
     fault: Option<Fault>,
     spoilt: BTreeSet<String>,
+    /// If the objects are files, their folder, and the number of requests so far.
+    folder: Option<(PathBuf, usize)>,
 }
 
 type Answer = (u16, &'static str, Vec<u8>);
@@ -75,6 +79,21 @@ impl FaultyStore {
             }
         });
         this
+    }
+
+    /// One whose objects are the folder's files. It cuts every listing, and spoils every fifth answer, each in another way.
+    /// Returns a command's words for it, and the variables that those need.
+    pub(super) fn over(folder: &Path) -> (String, &'static str) {
+        let this = Self::start();
+        *this.state() = State {
+            folder: Some((folder.to_owned(), 0)),
+            fault: Some(Fault::CutsListings),
+            ..State::default()
+        };
+        (
+            format!("s3://b/p --endpoint {}", this.endpoint),
+            "export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test;",
+        )
     }
 
     /// Runs a command that takes a store as its last argument.
@@ -107,7 +126,8 @@ fn serve(mut client: &TcpStream, state: &Mutex<State>) -> io::Result<()> {
         let mut body = vec![0; length.unwrap_or(0)];
         input.read_exact(&mut body)?;
         let has_checksum = head.iter().any(|it| it.starts_with("x-amz-checksum-"));
-        let (fault, (status, kind, body)) = state.lock().unwrap().answer(request, has_checksum, body);
+        let (fault, (status, kind, body)) =
+            state.lock().unwrap().answer_from_anywhere(request, has_checksum, body);
         match fault {
             Some(Fault::Slow) => thread::sleep(Duration::from_millis(50)),
             Some(Fault::LosesAnswers) => return Ok(()),
@@ -129,7 +149,68 @@ fn error(status: u16, code: &str) -> Answer {
     xml(status, &format!("<Error><Code>{code}</Code></Error>"))
 }
 
+/// The words for the store that is this folder, and the variables that those need. If `PADDOCK_FAULTY_STORE` is set, a faulty
+/// server stands before it.
+pub(super) fn store_in(folder: &Path) -> (String, &'static str) {
+    match std::env::var_os("PADDOCK_FAULTY_STORE") {
+        Some(_) => FaultyStore::over(folder),
+        None => (folder.display().to_string(), ""),
+    }
+}
+
+/// It reads only the files that `known` lacks, or that have changed.
+fn read_folder(folder: &Path, key: &str, known: &mut Objects, found: &mut Objects) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let key = format!("{key}/{}", entry.file_name().display());
+        match entry.metadata() {
+            Ok(file) if file.is_file() => {
+                let written = file.modified().unwrap();
+                let same = known.remove(&key).filter(|it| it.1 == written && it.0.len() > 1 << 20);
+                found.insert(
+                    key,
+                    same.unwrap_or_else(|| (fs::read(entry.path()).unwrap_or_default(), written)),
+                );
+            }
+            _ => read_folder(&entry.path(), &key, known, found),
+        }
+    }
+}
+
 impl State {
+    fn answer_from_anywhere(
+        &mut self,
+        request: &str,
+        has_checksum: bool,
+        body: Vec<u8>,
+    ) -> (Option<Fault>, Answer) {
+        use Fault::{ErrorAsSuccess, LosesAnswers, MaintenancePage, NoRoute, Slow, Throttles};
+        let Some((folder, count)) = self.folder.take() else {
+            return self.answer(request, has_checksum, body);
+        };
+        let mut known = std::mem::take(&mut self.objects);
+        read_folder(&folder, "p", &mut known, &mut self.objects);
+        let faults = [Throttles, LosesAnswers, MaintenancePage, ErrorAsSuccess, NoRoute, Slow];
+        let spoiling = (count % 5 == 4).then(|| faults[count / 5 % faults.len()].clone());
+        (self.fault, self.spoilt) = (spoiling.or(Some(Fault::CutsListings)), BTreeSet::new());
+        let answer = self.answer(request, has_checksum, body.clone());
+        let path_of = |key: &str| folder.join(key.strip_prefix("p/").unwrap());
+        for key in std::mem::take(&mut self.deleted).into_keys() {
+            _ = fs::remove_file(path_of(&key));
+            path_of(&key)
+                .ancestors()
+                .skip(1)
+                .take_while(|it| *it != folder)
+                .for_each(|it| _ = fs::remove_dir(it));
+        }
+        let key = request.strip_prefix("PUT /b/").and_then(|it| it.split(' ').next());
+        if let Some(key) = key.filter(|&it| self.objects.get(it).is_some_and(|it| it.0 == body)) {
+            let path = path_of(key);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, body)).unwrap();
+        }
+        self.folder = Some((folder, count + 1));
+        answer
+    }
+
     fn answer(&mut self, request: &str, has_checksum: bool, body: Vec<u8>) -> (Option<Fault>, Answer) {
         let [method, target, _] = Vec::from_iter(request.split(' '))[..] else { panic!("{request}") };
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
@@ -186,7 +267,7 @@ impl State {
             Some(Fault::ListsOld(objects)) => (objects, String::new(), usize::MAX),
             Some(Fault::CutsListings) => (&self.objects, argument("start-after="), 2),
             Some(Fault::CannotPage) => (&self.objects, String::new(), 2),
-            _ => (&self.objects, String::new(), usize::MAX),
+            _ => (&self.objects, argument("start-after="), usize::MAX),
         };
         let prefix = argument("prefix=");
         let mut found = objects.iter().filter(|(key, _)| key.starts_with(&prefix) && **key > after);

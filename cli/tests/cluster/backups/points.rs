@@ -10,7 +10,7 @@ use super::{Guest, MIB, bash, contents};
 use crate::nbd::small_cluster;
 use crate::rig::{Rig, succeed};
 
-const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/backups/stores");
+pub(super) const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/backups/stores");
 
 /// What `backup list --json` says of a point.
 #[derive(Clone, Debug, Deserialize)]
@@ -25,7 +25,8 @@ pub(super) struct Point {
 
 /// Makes the store `store` in the cluster's folder, and returns the copy of its key.
 pub(super) fn init(rig: &Rig) -> PathBuf {
-    succeed(&mut bash(rig, "paddock backup init store --key-copy copy.key"));
+    let (store, variables) = super::faulty::store_in(&rig.dir().join("store"));
+    succeed(&mut bash(rig, &format!("{variables} paddock backup init {store} --key-copy copy.key")));
     rig.dir().join("copy.key")
 }
 
@@ -283,8 +284,8 @@ fn a_name_that_several_disks_have_had_means_the_one_that_has_it_now_or_else_is_r
     assert!(restored(&rig, "vm") == second.1);
     assert_eq!(
         objects(&rig, "").len(),
-        6,
-        "a sign, the cluster's whereabouts, a manifest, its receipt, its name and its data"
+        7,
+        "a sign, the cluster's whereabouts, a manifest, its receipt, its two names and its data"
     );
 }
 

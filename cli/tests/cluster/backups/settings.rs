@@ -106,7 +106,7 @@ fn a_crafted_backup_gives_a_project_no_open_disk_and_none_in_another_project() {
 }
 
 #[test]
-fn a_disk_comes_back_in_its_pool_or_the_one_that_is_named_and_else_in_the_default_one() {
+fn a_disk_comes_back_in_its_pool_or_the_one_that_is_named_and_in_no_other() {
     let rig = small_cluster(1);
     rig.run(&format!("dev add --nodes 3 --pool slow --dir {}", rig.dir().display()));
     let script = "paddock disk create db 4M --pool slow; paddock disk export db - | cat > db.full
@@ -118,6 +118,8 @@ fn a_disk_comes_back_in_its_pool_or_the_one_that_is_named_and_else_in_the_defaul
     assert_eq!(["same", "named", "image"].map(|name| pool_of(&rig, name)), ["slow", "default", "slow"]);
 
     let other = small_cluster(1);
-    succeed(other.command("disk import").arg(rig.dir().join("db.full")).arg("db"));
+    let import = format!("disk import {} db", rig.dir().join("db.full").display());
+    super::points::refused(&other, &import, "no_such_pool");
+    other.run(&format!("{import} --pool default"));
     assert_eq!(pool_of(&other, "db"), "default");
 }

@@ -9,13 +9,51 @@
 //! | a standby | a standby | the runner | has lost its earlier points. |
 //! | a standby | a source | `promote` | stands at the mark's point. A running diff is undone. |
 
-use paddock_catalogue::{Catalogue, Disk, MirrorMark, MirrorPoint, MirrorSide, Snapshot, is_scheduled};
+use paddock_catalogue::{
+    Catalogue, Disk, Limits, MirrorMark, MirrorPoint, MirrorRecord, MirrorSide, Snapshot, is_scheduled,
+};
 use paddock_state_base::{Outcome, Refusal, Unfinished};
 use paddock_types::DiskId;
 
 use super::Change;
 
 impl Change<'_> {
+    pub(super) fn set_mirror_record(
+        &mut self,
+        replaces: u64,
+        record: MirrorRecord,
+        disks: &[DiskId],
+        mark: MirrorMark,
+    ) -> Outcome {
+        let version = self.state.mirror_records.get(&mark.group).map_or(0, |it| it.version);
+        if replaces != version || record.version <= version {
+            return Err(moved_on(mark));
+        }
+        self.set_mirror_mark(disks, mark)?;
+        self.state.catalogue.mirror_records.insert(mark.group, record);
+        Ok(())
+    }
+
+    /// Once a group has a record, a mark without one only gives a standby a further copy or point.
+    pub(super) fn check_fits_record(&self, disks: &[DiskId], mark: MirrorMark) -> Outcome {
+        let Some(record) = self.state.mirror_records.get(&mark.group) else { return Ok(()) };
+        let is_demoted =
+            |&id: &DiskId| self.state.disk(id).is_some_and(|it| it.mirror_side() == MirrorSide::Demoted);
+        let follows = record.side == Some(MirrorSide::Standby) && mark.side == MirrorSide::Standby;
+        if follows && !disks.iter().any(is_demoted) { Ok(()) } else { Err(moved_on(mark)) }
+    }
+
+    pub(super) fn mirror_limits(&mut self, id: DiskId, limits: Limits, ceiling: Limits) -> Outcome {
+        let disk = self.disk(id)?;
+        if disk.mirror_side() != MirrorSide::Standby {
+            return Err(Refusal::MirrorMovedOn { name: disk.name.clone() });
+        }
+        self.disk_mut(id).limits.set(limits);
+        self.set_ceiling(id, ceiling);
+        self.hold_to_ceiling(id);
+        Ok(())
+    }
+
     /// If one disk is refused, the command is undone for the others, as is any command about disks.
     pub(super) fn set_mirror_mark(&mut self, disks: &[DiskId], mark: MirrorMark) -> Outcome {
         if disks.len() > Catalogue::MAX_GROUP {
@@ -26,6 +64,10 @@ impl Change<'_> {
 
     fn mark_disk(&mut self, id: DiskId, mark: MirrorMark) -> Outcome {
         let disk = self.state.disk(id).filter(|disk| !disk.is_removed()).ok_or(Refusal::NoSuchDisk)?;
+        let mark = MirrorMark {
+            original: mark.original.or(disk.mirror.as_ref().and_then(|it| it.original)),
+            ..mark
+        };
         // A repeated promotion must not take back what a guest has written since.
         if disk.mirror.as_deref() == Some(&mark) {
             return Ok(());
@@ -96,6 +138,10 @@ impl Change<'_> {
         }
         self.remove_snapshot(id, name)
     }
+}
+
+fn moved_on(mark: MirrorMark) -> Refusal {
+    Refusal::MirrorMovedOn { name: format!("the group {:016x}", mark.group) }
 }
 
 fn is_point(snapshot: &Snapshot) -> bool {

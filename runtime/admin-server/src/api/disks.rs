@@ -107,11 +107,7 @@ pub(super) async fn limit(
     key: IdempotencyKey,
     Json(wanted): Json<Limits>,
 ) -> JsonResult<Disk> {
-    let limits = membership::Limits {
-        operations_per_second: wanted.operations_per_second.and_then(NonZeroU64::new),
-        bytes_per_second: wanted.bytes_per_second.and_then(NonZeroU64::new),
-        burst: Duration::from_secs(wanted.burst_seconds),
-    };
+    let limits = parse_limits(&wanted);
     let committed = cluster.command(key.with(&wanted), |view| {
         Ok(Command::LimitDisk { disk: find_disk(view, &name)?.id, limits })
     });
@@ -285,6 +281,28 @@ pub(super) fn describe_snapshot(
     }
 }
 
+pub(super) fn parse_limits(limits: &Limits) -> membership::Limits {
+    membership::Limits {
+        operations_per_second: limits.operations_per_second.and_then(NonZeroU64::new),
+        bytes_per_second: limits.bytes_per_second.and_then(NonZeroU64::new),
+        burst: Duration::from_secs(limits.burst_seconds),
+    }
+}
+
+fn describe_limits(limits: &membership::Limits) -> Limits {
+    Limits {
+        operations_per_second: limits.operations_per_second.map(NonZeroU64::get),
+        bytes_per_second: limits.bytes_per_second.map(NonZeroU64::get),
+        burst_seconds: limits.burst.as_secs(),
+    }
+}
+
+/// Unless it is the disk's limits.
+fn ceiling_of(view: &View, disk: &membership::Disk) -> Option<membership::Limits> {
+    let none = membership::Limits { operations_per_second: None, bytes_per_second: None, ..*disk.limits };
+    Some(view.ceilings.get(&disk.id).copied().unwrap_or(none)).filter(|&it| it != *disk.limits)
+}
+
 pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Disk {
     let name_of = |gateway| view.gateway(gateway).map(|gateway| gateway.name.clone());
     let history = &disk.history;
@@ -320,6 +338,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         flattening: history.flattening,
         mirror: disk.mirror.as_deref().map(super::mirrors::describe),
         mirror_taken_ms: disk.mirror.as_ref().and_then(|mark| mark.taken_ms),
+        mirror_original: disk.mirror.as_ref().and_then(|mark| mark.original).map(|it| format!("{it:016x}")),
         may_have_lost_data: disk.suspect_since.is_some(),
         coalescing: view.is_coalescing(disk),
         recovering: history.pending_recovery().is_some(),
@@ -336,10 +355,7 @@ pub(super) fn describe(view: &View, disk: &membership::Disk, used: &Used) -> Dis
         }),
         migrating_to: disk.ownership.migration().and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,
-        limits: Limits {
-            operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),
-            bytes_per_second: disk.limits.bytes_per_second.map(NonZeroU64::get),
-            burst_seconds: disk.limits.burst.as_secs(),
-        },
+        ceiling: ceiling_of(view, disk).map(|it| describe_limits(&it)),
+        limits: describe_limits(&disk.limits),
     }
 }

@@ -1,11 +1,14 @@
 //! The standby's side: applies the store's points in order, and acknowledges each once all its disks have it.
 
-use paddock_admin_types::{Disk, Kind, LabelChange, MirrorSide, Problem, Snapshot, SnapshotChecksum};
-use paddock_diff::{Checksum, Privacy, Reader, Settings};
+use paddock_admin_types::{
+    Disk, Kind, LabelChange, MirrorSide, MirroredLimits, NewMirrorMark, Problem, Snapshot, SnapshotChecksum,
+};
+use paddock_diff::{Checksum, Privacy, Reader};
 use paddock_membership::MirrorPoint;
+use paddock_mirror::Side;
 
 use super::Mirrors;
-use super::layout::{FINAL, Note, Part};
+use super::layout::{Note, Part};
 use super::survey::{Group, is_of_mirror, point_of, side_of};
 use crate::objects::{Download, WRONG_KEY};
 use crate::prune::remove_snapshots;
@@ -21,9 +24,10 @@ const NAME_TAKEN: &str = "disk_exists";
 impl Group<'_> {
     /// The peer's oldest point that this site lacks, unless one before that has yet to be sent again.
     pub(super) fn next_point(&self) -> Option<(MirrorPoint, Note)> {
-        let (peer, own) = (self.peer()?, self.point());
+        let (peer, own) =
+            (self.standing().note.filter(|it| it.record.side != Some(Side::Standby))?, self.point());
         // A standby that has lost its disks is behind the last acknowledgement, and nothing before that will come.
-        let reached = self.acks().chain(own).chain(peer.origin).max();
+        let reached = self.acks().chain(own).chain(peer.record.base).max();
         let points = self.notes.iter().filter_map(|note| match note {
             Note::Point { site, point, previous, .. }
                 if *site == peer.site && Some(*point) > own && *previous <= reached =>
@@ -35,29 +39,19 @@ impl Group<'_> {
         points.min_by_key(|it| it.0)
     }
 
-    /// The peer's term, if the group is demoted, and the peer was promoted with all its data.
-    pub(super) fn handed_over_in(&self) -> Option<u32> {
-        let mark = self.mark().filter(|mark| mark.side == MirrorSide::Demoted)?;
-        let last = MirrorPoint { term: mark.term, number: FINAL };
-        let peer = self.peer().filter(|peer| peer.origin == Some(last))?;
-        self.members().iter().all(|disk| self.snapshot_at(disk, last).is_some()).then_some(peer.term)
-    }
-
-    /// Whether giving this standby the point would cost another group a disk of its own point. The source's disk may have
-    /// changed its group, but it may as well be another disk that has got the name.
-    fn would_displace(&self, standby: &Disk, point: MirrorPoint) -> bool {
-        let mark = standby.mirror.as_ref().filter(|mark| mark.group != self.key());
+    /// Whether a full copy of the part would overwrite another disk's copy, which may be the last, or one that another group's
+    /// point needs.
+    fn would_displace(&self, standby: &Disk, point: MirrorPoint, part: &Part) -> bool {
+        let mark = standby
+            .mirror
+            .as_ref()
+            .filter(|mark| mark.group != self.key() || self.is_other_disk(standby, part));
         mark.and_then(point_of).is_some() && self.snapshot_at(standby, point).is_none()
     }
 
-    fn has_sent(&self) -> bool {
-        self.notes.iter().any(|note| is_left_by(note, self.site, self.followed_term()))
-    }
-
-    /// A site that has removed its disks to end a split has no mark. One whose promotion got no further than its claim has
-    /// an earlier term in its mark.
-    fn followed_term(&self) -> u32 {
-        self.mark().map(|mark| mark.term).max(self.peer().map(|peer| peer.term)).unwrap_or(0)
+    /// That is also so for a copy that has yet to learn its original. In format 4, a copy is known only by its name.
+    fn is_other_disk(&self, standby: &Disk, part: &Part) -> bool {
+        self.keeps_records && part.original.as_ref().is_some_and(|it| *it != self.original_of(standby))
     }
 
     fn unacknowledged(&self) -> Option<MirrorPoint> {
@@ -65,27 +59,12 @@ impl Group<'_> {
     }
 
     pub(super) fn has_work_as_standby(&self) -> bool {
-        self.next_point().is_some() || self.unacknowledged().is_some() || self.has_sent()
+        self.next_point().is_some() || self.unacknowledged().is_some()
     }
-}
-
-/// A note of a later term comes from a promotion that is under way, or has ended since the mark was read.
-fn is_left_by(note: &Note, own_site: &str, last_term: u32) -> bool {
-    matches!(
-        note,
-        Note::Claim { site, term, .. } | Note::Point { site, point: MirrorPoint { term, .. }, .. }
-            if site == own_site && *term <= last_term
-    )
 }
 
 impl Mirrors<'_> {
     pub(super) fn catch_up(&self, group: &mut Group) -> Result<()> {
-        if let (Some(term), Some(mark)) = (group.handed_over_in(), group.mark()) {
-            let last = MirrorPoint { term: mark.term, number: FINAL };
-            self.make_standby(group, &group.members(), term, Some(last))?;
-        }
-        self.withdraw(group)?;
-        self.check_last_point(group)?;
         loop {
             if let Some(point) = group.unacknowledged() {
                 self.note(group, Note::Ack(point))?;
@@ -104,44 +83,11 @@ impl Mirrors<'_> {
         }
     }
 
-    /// A source that has lost both its disks' marks and the store's notes can send a second last point of the same name.
-    fn check_last_point(&self, group: &Group) -> Result<()> {
-        let Some(last) = group.unacknowledged().filter(|_| group.has_all_writes()) else { return Ok(()) };
-        let is_last = |it: &&Note| matches!(it, Note::Point { site, point, .. } if *point == last && site != group.site);
-        let members = group.members();
-        let has = |part: &Part| {
-            let own = members.iter().filter(|it| it.name == part.manifest.disk);
-            own.filter_map(|disk| group.snapshot_at(disk, last)).any(|it| !differs(it, part))
-        };
-        for note in group.notes.iter().filter(is_last) {
-            if !self.parts(group, note)?.iter().all(has) {
-                return Err(Problem::new(
-                    Kind::Conflict,
-                    "mirror_differs",
-                    "its last point differs between the sites",
-                )
-                .next("call the move off with paddock mirror promote at the source, and demote it again"));
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes what the site has left in the store from its time as the source. Its claim would stop the other site.
-    pub(super) fn withdraw(&self, group: &mut Group) -> Result<()> {
-        if group.has_sent() {
-            let term = group.followed_term();
-            self.delete_data(group, |point| point.term <= term)?;
-            self.delete_notes(group, |note| is_left_by(note, &self.site, term))?;
-        }
-        Ok(())
-    }
-
     fn apply_point(&self, group: &mut Group, point: MirrorPoint, note: &Note) -> Result<()> {
-        let term = group.peer().map_or(0, |peer| peer.term).max(group.mark().map_or(0, |it| it.term));
         let (parts, mut disks, mut unfit) = (self.parts(group, note)?, Vec::new(), Vec::new());
         for part in &parts {
             let name = &part.manifest.disk;
-            match self.apply_part(group, term, point, part) {
+            match self.apply_part(group, point, part) {
                 Ok(Some(disk)) => disks.push(disk),
                 Ok(None) => unfit.push(name.clone()),
                 Err(problem) => {
@@ -160,19 +106,27 @@ impl Mirrors<'_> {
             return self.delete_notes(group, |it| it == note);
         }
         for (disk, part) in disks.iter().zip(&parts) {
-            self.copy_settings(disk, &part.manifest.settings)?;
+            self.copy_settings(group, disk, part)?;
         }
         let taken_ms = parts.iter().filter_map(|it| it.taken_ms).min();
-        self.mark_with_time(group, &disks, (term, MirrorSide::Standby), (Some(point), taken_ms))?;
-        if group.side() == MirrorSide::Standby && group.point() >= Some(point) {
-            Ok(())
-        } else {
-            Err(moved_on())
+        let term = group.marks().map(|it| it.term).fold(group.record.term.max(point.term), u32::max);
+        let mark = group.new_mark(term, MirrorSide::Standby, Some(point), disks.len());
+        self.set_marks(NewMirrorMark {
+            disks: disks.iter().map(Disk::exact_name).collect(),
+            mark: mark.clone(),
+            taken_ms,
+            original: None,
+        })?;
+        for (disk, part) in disks.iter().zip(&parts).filter(|(disk, part)| group.is_other_disk(disk, part)) {
+            let (disks, original) = (vec![disk.exact_name()], part.original.clone());
+            self.set_marks(NewMirrorMark { disks, mark: mark.clone(), taken_ms, original })?;
         }
+        self.refresh(group, &disks)?;
+        if group.point() >= Some(point) { Ok(()) } else { Err(moved_on()) }
     }
 
     /// Returns the disk once it has the point, or `None` if it needs a full copy for that.
-    fn apply_part(&self, group: &Group, term: u32, point: MirrorPoint, part: &Part) -> Result<Option<Disk>> {
+    fn apply_part(&self, group: &Group, point: MirrorPoint, part: &Part) -> Result<Option<Disk>> {
         let (name, admin) = (&part.manifest.disk, self.cluster.admin());
         let misfit = |cause: &str| {
             self.remark(format!("{name} needs a full copy for {}: {cause}", point.snapshot(group.id)));
@@ -182,7 +136,7 @@ impl Mirrors<'_> {
             Reader::new(Download::new(&self.backups, part.stream(), BYTES_AHEAD, &|_| ())).map_err(unreadable)
         };
         let mut standby = self.find_standby(group, part, point)?;
-        if let Some(old) = standby.take_if(|it| part.is_full && group.would_displace(it, point)) {
+        if let Some(old) = standby.take_if(|it| part.is_full && group.would_displace(it, point, part)) {
             self.set_aside(&old)?;
         }
         let outcome = match standby {
@@ -192,7 +146,7 @@ impl Mirrors<'_> {
                 self.cluster.change_standby(&disk, &mut open()?)
             }
             None if part.is_full => {
-                let mark = group.new_mark(term, MirrorSide::Standby, None, 1);
+                let mark = group.new_mark(group.record.term, MirrorSide::Standby, None, 1);
                 self.cluster.import(name, &mut open()?, Some(mark)).map(drop)
             }
             None => return Ok(misfit("this site lacks the disk")),
@@ -246,12 +200,15 @@ impl Mirrors<'_> {
         if side_of(&disk) != MirrorSide::Standby || is_past { Err(moved_on()) } else { Ok(Some(disk)) }
     }
 
-    /// Frees the name of another group's copy. That copy keeps its mark, so its group can still be promoted.
+    /// Frees the name of another disk's or group's copy. That copy keeps its mark, so its group can still be promoted.
     fn set_aside(&self, disk: &Disk) -> Result<()> {
         // A name has at most 128 bytes.
         let name = format!("{:.100}.old-{}", disk.name, disk.id);
         self.cluster.admin().rename_disk(&disk.exact_name(), &name)?;
-        self.remark(format!("{} was the copy of another group's disk, and is now named {name}", disk.name));
+        self.remark(format!(
+            "{} was the copy of another disk, or of another group's, and is now named {name}",
+            disk.name
+        ));
         Ok(())
     }
 
@@ -263,14 +220,23 @@ impl Mirrors<'_> {
         Ok(())
     }
 
-    fn copy_settings(&self, disk: &Disk, wanted: &Settings) -> Result<()> {
+    fn copy_settings(&self, group: &Group, disk: &Disk, part: &Part) -> Result<()> {
+        let wanted = &part.manifest.settings;
         let (admin, name, own) = (self.cluster.admin(), disk.exact_name(), settings_of(disk));
         if own.labels != wanted.labels {
             let remove = own.labels.into_keys().filter(|key| !wanted.labels.contains_key(key)).collect();
             admin.label_disk(&name, &LabelChange { set: wanted.labels.clone(), remove })?;
         }
-        if disk.limits != limits_of(wanted) {
-            admin.limit_disk(&name, &limits_of(wanted))?;
+        let limits = limits_of(wanted);
+        // A site that has yet to reach format 5 takes all limits for an operator's.
+        match part.ceiling.clone().filter(|_| group.keeps_records) {
+            Some(ceiling)
+                if (&disk.limits, disk.ceiling.as_ref().unwrap_or(&disk.limits)) != (&limits, &ceiling) =>
+            {
+                admin.set_mirrored_limits(&name, &MirroredLimits { limits, ceiling })?;
+            }
+            None if disk.limits != limits => _ = admin.limit_disk(&name, &limits)?,
+            _ => {}
         }
         if own.privacy != wanted.privacy
             && (own.privacy, wanted.privacy) != (Privacy::Restricted, Privacy::Private)

@@ -2,28 +2,28 @@
 //!
 //! A group's *point* is a snapshot of each of its disks, taken at one moment. The source [sends](send) its points in
 //! order, as diffs. The standby [applies](follow) them, records each whole one in its disks' marks, and then acknowledges
-//! it. One runner does both, each for the groups whose marks say so. It keeps no state, and may be paused at any step:
+//! it. One runner does both, each for the groups whose records say so. It keeps no state, and may be paused at any step:
 //!
 //! - The source keeps the snapshots of the acknowledged point and of all later ones. So it can send any of those again,
 //!   and it has whichever the standby is promoted at.
 //! - Only the cluster changes a standby's side or rolls it back, by a command that refuses a step back.
 //! - A diff that does not fit is never forced. The standby asks for a full copy instead.
 //!
-//! [`layout`] names the objects, [`survey`] says where each group stands, and [`term`] which site is its source.
-//! [`switch`] and [`promote`] have the operators' steps, and [`ending`] is about groups that lose their last disk.
+//! [`paddock_mirror::next`] decides which site is a group's source. [`survey`] and [`notes`] look its facts up, and [`steps`]
+//! carries its steps out. [`layout`] names the objects, and [`switch`] and [`promote`] have the operators' commands.
 
-mod ending;
 mod follow;
 mod layout;
+mod notes;
 mod policy;
 mod promote;
 mod rehearse;
 mod runner;
 mod send;
 mod status;
+mod steps;
 mod survey;
 mod switch;
-mod term;
 mod verify;
 
 use std::path::Path;
@@ -41,8 +41,8 @@ const WORKERS: usize = 24;
 pub struct Mirrors<'a> {
     backups: Backups<'a>,
     cluster: &'a dyn Cluster,
-    /// The cluster's id, as the store has it.
-    site: String,
+    /// The cluster's id.
+    site: u64,
 }
 
 /// Which groups a command means.
@@ -68,12 +68,12 @@ impl<'a> Mirrors<'a> {
 
     fn new(backups: Backups<'a>, cluster: &'a dyn Cluster) -> Result<Self> {
         check_credential(cluster)?;
-        Ok(Self { backups, cluster, site: cluster.admin().cluster().to_string() })
+        Ok(Self { backups, cluster, site: cluster.admin().cluster().0 })
     }
 
     /// The same, with this limit on each call to the store.
     fn within(&self, limit: std::time::Duration) -> Self {
-        Self { backups: self.backups.within(limit), cluster: self.cluster, site: self.site.clone() }
+        Self { backups: self.backups.within(limit), cluster: self.cluster, site: self.site }
     }
 
     fn remark(&self, text: impl std::fmt::Display) {

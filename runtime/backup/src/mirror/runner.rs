@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{MirrorSide, Problem};
+use paddock_mirror::Order;
 
 use super::survey::{Group, Survey};
 use super::{Choice, GroupStatus, Mirrors, WORKERS};
@@ -38,8 +39,7 @@ enum Task {
     /// With the period of its points.
     Serve(Duration),
     /// While a group waits its turn for a first copy, a promotion must know that it is missing.
-    Claim,
-    End,
+    Settle,
 }
 
 impl<'a> Work<'a> {
@@ -61,13 +61,14 @@ impl Mirrors<'_> {
     pub fn run_once(&self) -> Result<Vec<GroupStatus>> {
         let Survey { groups, emptied, store } = self.own_survey()?;
         store?;
-        let ended = self.for_each("end", emptied, |group| self.end(group)).map(drop);
+        let ended = in_parallel(&emptied, WORKERS, |group| self.serve(&mut group.clone(), Duration::ZERO));
         let done = in_parallel(&groups, WORKERS, |group| {
             let mut group = group.clone();
             (self.serve(&mut group, Duration::ZERO), group)
         });
         let (outcomes, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
-        let failures = outcomes.into_iter().chain([ended, self.report(&groups)]).filter_map(Result::err);
+        let failures =
+            outcomes.into_iter().chain(ended).chain([self.report(&groups)]).filter_map(Result::err);
         summarise(failures.collect(), self.backups.watcher)?;
         Ok(groups.iter().map(|group| self.status_of(group)).collect())
     }
@@ -106,18 +107,16 @@ impl Mirrors<'_> {
                         if rests || work.touched.contains(&group.id) {
                             continue;
                         }
-                        let is_first = group.awaits_first_copy();
+                        let is_first = !is_emptied && group.awaits_first_copy();
                         let must_wait = is_first && work.busy.values().filter(|&&it| it).count() >= MAX_FIRST_COPIES;
-                        let has_work = !is_emptied && self.has_work(group, period);
+                        let has_work = has_work(group, period);
                         if has_work && must_wait {
                             work.waiting.push_back((group.clone(), Task::Serve(period)));
                         }
-                        let task = if is_emptied {
-                            Some(Task::End)
-                        } else if has_work && !must_wait {
+                        let task = if has_work && !must_wait {
                             Some(Task::Serve(period))
                         } else {
-                            group.lacks_claim().then_some(Task::Claim)
+                            (!group.is_settled()).then_some(Task::Settle)
                         };
                         if let Some(task) = task {
                             work.busy.insert(group.id, is_first && matches!(task, Task::Serve(_)));
@@ -157,8 +156,9 @@ impl Mirrors<'_> {
     fn work_on<'g>(&self, mut group: Group, task: Task, work: &Mutex<Work<'g>>) -> Option<(Group<'g>, Task)> {
         let outcome = match task {
             Task::Serve(period) => self.serve(&mut group, period),
-            Task::Claim => self.claim(&mut group).map_err(|problem| group.explain("send", problem)),
-            Task::End => self.end(&mut group).map_err(|problem| group.explain("end", problem)),
+            Task::Settle => {
+                self.carry_out(&mut group, Order::Run).map_err(|problem| group.explain("mirror", problem))
+            }
         };
         let mut work = lock(work);
         let earlier = work.failed.remove(&group.id);
@@ -171,21 +171,24 @@ impl Mirrors<'_> {
         if work.busy.remove(&group.id) == Some(true) { work.next_first_copy() } else { None }
     }
 
-    fn follows(&self, group: &Group) -> bool {
-        group.side() == MirrorSide::Standby || group.handed_over_in().is_some()
+    pub(super) fn serve(&self, group: &mut Group, period: Duration) -> Result<()> {
+        let outcome = self.carry_out(group, Order::Run).and_then(|()| match group.acks().max() {
+            Some(acknowledged) if group.has_applied_points() => self.prune_store(group, acknowledged),
+            _ if group.side() != MirrorSide::Standby => self.send(group, period),
+            _ if group.record.side.is_some() => self.catch_up(group),
+            _ => Ok(()),
+        });
+        let verb = if group.side() == MirrorSide::Standby { "follow" } else { "send" };
+        outcome.map_err(|problem| group.explain(verb, problem))
     }
+}
 
-    fn has_work(&self, group: &Group, period: Duration) -> bool {
-        if self.follows(group) { group.has_work_as_standby() } else { group.has_work_as_source(period) }
-    }
-
-    fn serve(&self, group: &mut Group, period: Duration) -> Result<()> {
-        if self.follows(group) {
-            self.catch_up(group).map_err(|problem| group.explain("follow", problem))
-        } else {
-            self.send(group, period).map_err(|problem| group.explain("send", problem))
-        }
-    }
+fn has_work(group: &Group, period: Duration) -> bool {
+    let has_points = match group.side() {
+        MirrorSide::Standby => group.record.side.is_some() && group.has_work_as_standby(),
+        MirrorSide::Source | MirrorSide::Demoted => group.has_work_as_source(period),
+    };
+    has_points || group.has_applied_points() || !group.is_settled()
 }
 
 /// By how much the periods must grow for the event log to carry the groups. Disks may get their labels after `enable`.

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use paddock_admin_types::{Disk, Kind, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
+use paddock_mirror::Refusal;
 
-use super::layout::{FINAL, Note, Part};
+use super::layout::{Note, Part};
 use super::survey::Group;
 use super::{Mirrors, now_ms};
 use crate::prune::remove_snapshots;
@@ -29,10 +30,10 @@ pub(super) struct Backlog {
 impl Group<'_> {
     /// Oldest first. One that a paused runner has taken after a later one is left out, since no diff leads from it to that.
     /// So is a snapshot that is named for a term which has yet to begin, since it would outrank every true point.
-    fn points_on(&self, disk: &Disk, term: u32) -> Vec<MirrorPoint> {
+    fn points_on(&self, disk: &Disk) -> Vec<MirrorPoint> {
         let mut points = Vec::new();
         for (group, point) in disk.snapshots.iter().filter_map(|it| MirrorPoint::of_snapshot(&it.name)) {
-            let is_true = group == self.id && point.term <= term && !self.is_premature(disk, point);
+            let is_true = group == self.id && point.term <= self.record.term && !self.is_premature(point);
             if is_true && points.last() < Some(&point) {
                 points.push(point);
             }
@@ -40,15 +41,13 @@ impl Group<'_> {
         points
     }
 
-    /// Whoever may take a snapshot can name it like a term's last point, which only a demoted disk can have.
-    pub(super) fn is_premature(&self, disk: &Disk, point: MirrorPoint) -> bool {
-        let mark = disk.mirror.as_ref().filter(|mark| mark.group == self.key());
-        point.number == FINAL && mark.is_none_or(|it| it.side == MirrorSide::Source && it.term <= point.term)
+    /// An admin can name a snapshot like a last point, although its term has yet to end.
+    pub(super) fn is_premature(&self, point: MirrorPoint) -> bool {
+        point.is_last() && point.term >= self.record.term && Some(point) != self.record.last
     }
 
     pub(super) fn backlog(&self) -> Backlog {
-        let term = self.term();
-        let of_disks = Vec::from_iter(self.members().iter().map(|disk| self.points_on(disk, term)));
+        let of_disks = Vec::from_iter(self.members().iter().map(|disk| self.points_on(disk)));
         let all = BTreeSet::from_iter(of_disks.concat());
         let acknowledged = self.acks().chain(self.point()).filter(|point| all.contains(point)).max();
         // A disk that lacks a point may have joined since, or somebody may have removed its snapshot. So such a point is not
@@ -66,9 +65,17 @@ impl Group<'_> {
 
     fn own_point(&self, note: &Note) -> Option<MirrorPoint> {
         match note {
-            Note::Point { site, point, .. } if site == self.site => Some(*point),
+            Note::Point { site, point, .. } if *site == self.site => Some(*point),
             _ => None,
         }
+    }
+
+    /// Whether the group has lost its last disk, and the store still has points of it that the standby has too. Nothing else
+    /// is deleted then: the disks may have been removed by mistake.
+    pub(super) fn has_applied_points(&self) -> bool {
+        let acknowledged = self.acks().max();
+        self.record.side.is_none()
+            && self.notes.iter().filter_map(|it| self.own_point(it)).any(|it| Some(it) <= acknowledged)
     }
 
     /// The point at which the standby waits for a name that no disk of the group has any more.
@@ -85,18 +92,25 @@ impl Group<'_> {
         let before = [acknowledged].into_iter().chain(pending.iter().copied().map(Some));
         let is_stored = |wanted: &(MirrorPoint, Option<MirrorPoint>)| {
             self.notes.iter().any(|note| {
-                matches!(note, Note::Point { site, point, previous, .. } if site == self.site && (*point, *previous) == *wanted)
+                matches!(note, Note::Point { site, point, previous, .. } if *site == self.site && (*point, *previous) == *wanted)
             })
         };
         pending.iter().copied().zip(before).filter(|it| !is_stored(it)).collect()
     }
 
+    fn needs_full_copy(&self) -> bool {
+        let lacks = |base: Option<MirrorPoint>| {
+            self.members().iter().any(|disk| base.and_then(|it| self.snapshot_at(disk, it)).is_none())
+        };
+        self.unsent().into_iter().any(|(_, previous)| lacks(previous))
+    }
+
     /// The point to take now, if any. Each group has its own moment in the period, so that the log's load is even.
     fn due_point(&self, period: Duration) -> Option<MirrorPoint> {
-        let (term, Backlog { pending, newest, .. }) = (self.term(), self.backlog());
+        let (term, Backlog { pending, newest, .. }) = (self.record.term, self.backlog());
         let members = self.members();
         if self.side() == MirrorSide::Demoted {
-            let last = MirrorPoint { term: self.mark()?.term, number: FINAL };
+            let last = self.record.last?;
             return members.iter().any(|disk| self.snapshot_at(disk, last).is_none()).then_some(last);
         }
         let turn = |time: u64| (u128::from(time) + u128::from(self.id)).checked_div(period.as_millis());
@@ -108,12 +122,11 @@ impl Group<'_> {
         let known = self.acks().chain(newest).filter(|it| it.term == term).max();
         let least = known.map_or(0, |it| it.number.saturating_add(1));
         (!is_served && !is_taking && pending.len() < MAX_UNACKNOWLEDGED)
-            .then(|| MirrorPoint { term, number: now_ms().max(least).min(FINAL - 1) })
+            .then(|| MirrorPoint { term, number: now_ms().max(least).min(MirrorPoint::LEAST_LAST - 1) })
     }
 
     pub(super) fn has_work_as_source(&self, period: Duration) -> bool {
-        self.lacks_claim()
-            || self.notes.iter().any(|it| self.misnamed_point(it).is_some())
+        self.notes.iter().any(|it| self.misnamed_point(it).is_some())
             || !self.unsent().is_empty()
             || self.due_point(period).is_some()
     }
@@ -122,14 +135,8 @@ impl Group<'_> {
 impl Mirrors<'_> {
     /// With a period of zero, a point is always due.
     pub(super) fn send(&self, group: &mut Group, period: Duration) -> Result<()> {
-        self.claim(group)?;
-        if group.side() == MirrorSide::Standby {
-            return Ok(());
-        }
-        if let Some(rival) = group.rival() {
-            return Err(Problem::new(Kind::Conflict, "mirror_split", "the other site has been promoted")
-                .because(format!("the cluster {} is the source in term {}", rival.site, rival.term))
-                .next("stop the VMs at the site that is to follow, and run paddock mirror rejoin there"));
+        if group.is_split() {
+            return Err(group.explain_refusal(Refusal::Split));
         }
         group.members().iter().try_for_each(check_has_lost_nothing)?;
         self.prune(group)?;
@@ -177,6 +184,11 @@ impl Mirrors<'_> {
             )
             .next("put that disk and its label back; or promote the group here, and demote it again"));
         }
+        // Another process may have dropped a base since the notes were listed. Only later notes show the next one.
+        if group.needs_full_copy() {
+            self.refresh(group, &group.members())?;
+            self.list_notes_again(group)?;
+        }
         let Backlog { pending, acknowledged, .. } = group.backlog();
         for (point, previous) in group.unsent() {
             let (mut parts, mut granted) = (Vec::new(), Vec::new());
@@ -187,18 +199,24 @@ impl Mirrors<'_> {
                 let earlier =
                     acknowledged.iter().chain(&pending).rev().filter(|&&it| it < point && !is_wished);
                 let base = earlier.filter_map(|&it| group.snapshot_at(disk, it)).next();
-                parts.push(self.send_part(
-                    || group.new_data_folder(&self.site, point),
+                let ceiling = disk.ceiling.as_ref().unwrap_or(&disk.limits);
+                let part = self.send_part(
+                    || group.new_data_folder(self.site, point),
                     disk,
                     snapshot,
                     base,
                     group.time_of(point),
-                )?);
+                )?;
+                parts.push(Part {
+                    original: Some(group.original_of(disk)),
+                    ceiling: group.keeps_records.then(|| ceiling.clone()),
+                    ..part
+                });
                 // A loss may have been accepted since the survey.
                 check_has_lost_nothing(&self.cluster.admin().disk(&disk.exact_name())?)?;
                 granted.extend(wishes.into_iter().last());
             }
-            let note = Note::Point { site: self.site.clone(), point, previous, nonce: rand::random() };
+            let note = Note::Point { site: self.site, point, previous, nonce: rand::random() };
             self.put_parts(group, note, parts)?;
             self.delete_notes(group, |note| granted.contains(note))?;
         }
@@ -218,7 +236,14 @@ impl Mirrors<'_> {
             // It needs no parity, since it can be sent again.
             let since = base.map(|it| (it, None));
             let manifest = self.backups.store_snapshot(self.cluster, (&folder, false), disk, snapshot, since);
-            manifest.map(|manifest| Part { folder, is_full: base.is_none(), manifest, taken_ms })
+            manifest.map(|manifest| Part {
+                folder,
+                is_full: base.is_none(),
+                manifest,
+                taken_ms,
+                ceiling: None,
+                original: None,
+            })
         };
         // A full copy is dear, so only a refusal that comes twice is put down to the base.
         let is_refused = |outcome: &Result<Part>| {
@@ -265,7 +290,7 @@ impl Mirrors<'_> {
         self.delete_notes(group, |note| match note {
             Note::Point { site, point, .. } => *site == self.site && *point <= acknowledged,
             Note::Ack(point) => *point < acknowledged,
-            Note::Claim { .. } | Note::End { .. } => false,
+            Note::Record { .. } | Note::Permit { .. } | Note::Claim { .. } | Note::End { .. } => false,
             Note::Wish { point, .. } => point.is_some_and(|point| point <= acknowledged),
         })?;
         self.delete_data(group, |point| point <= acknowledged)

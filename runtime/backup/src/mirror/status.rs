@@ -1,10 +1,8 @@
 //! How far each standby is behind. As for backups, the runner tells the cluster until when none will lag.
 
 use paddock_admin_types::{BackupReport, MirrorSide};
-use paddock_membership::MirrorPoint;
 use serde::Serialize;
 
-use super::layout::FINAL;
 use super::survey::{Group, Survey};
 use super::{Choice, Mirrors, now_ms};
 use crate::Result;
@@ -51,20 +49,22 @@ impl Mirrors<'_> {
         let state = match group.side() {
             MirrorSide::Standby if group.has_ended() => GroupState::Ended,
             MirrorSide::Standby => GroupState::Standby,
-            _ if group.rival().is_some() && group.handed_over_in().is_none() => GroupState::Split,
+            _ if group.is_split() => GroupState::Split,
             MirrorSide::Demoted => GroupState::Demoted,
             MirrorSide::Source => GroupState::Source,
         };
         let is_standby = group.side() == MirrorSide::Standby;
         let point = if is_standby { group.point() } else { group.backlog().acknowledged };
         let (time, members) = (point.and_then(|it| group.time_of(it)), group.members());
+        let term = group.record.term.max(group.mark().map_or(1, |mark| mark.term));
         // A last point has all there is, until some site begins a later term.
-        let term = group.term();
-        let is_last = if is_standby {
-            group.has_all_writes()
+        let standing = group.standing();
+        let last = if is_standby {
+            standing.offer()
         } else {
-            point == Some(MirrorPoint { term, number: FINAL })
+            group.record.last.filter(|_| standing.leader().is_none())
         };
+        let is_last = last.is_some() && point == last;
         let age = if is_last { Some(0) } else { time.map(|time| now_ms().saturating_sub(time)) };
         let lag = age.filter(|_| state != GroupState::Ended);
         let (mut disks, mut left_out) = (Vec::new(), Vec::new());

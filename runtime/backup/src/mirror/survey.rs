@@ -1,9 +1,10 @@
-//! Where each group stands, by one listing of the disks and one of the store.
+//! Where each group stands, by one listing each of the records, the disks and the store.
 
 use std::collections::BTreeMap;
 
-use paddock_admin_types::{Disk, Kind, MirrorMark, MirrorSide, NewMirrorMark, Problem, Snapshot};
+use paddock_admin_types::{Disk, Kind, MirrorMark, MirrorSide, Problem, Snapshot};
 use paddock_membership::MirrorPoint;
+use paddock_mirror::{Mark, Record, Side, claims};
 
 use super::layout::{Note, folder_of};
 use super::{Choice, Mirror, Mirrors, WORKERS};
@@ -12,10 +13,11 @@ use crate::{Result, digest_number, during, in_parallel};
 
 /// The first bits of a group's id stand for its mirror, and the others for its name.
 const NAME_BITS: u32 = 48;
+const MIRROR_DIGITS: usize = (u64::BITS - NAME_BITS) as usize / 4;
 
 pub(super) struct Survey<'a> {
     pub(super) groups: Vec<Group<'a>>,
-    /// Those whose source this site was until they lost their last disk, if the store has yet to show that.
+    /// Those that no operator is shown, since they have no disk here, and that need a step all the same.
     pub(super) emptied: Vec<Group<'a>>,
     /// If the store could not be listed, the groups have no notes.
     pub(super) store: Result<()>,
@@ -24,10 +26,13 @@ pub(super) struct Survey<'a> {
 #[derive(Clone)]
 pub(super) struct Group<'a> {
     /// This cluster's id.
-    pub(super) site: &'a str,
+    pub(super) site: u64,
     pub(super) mirror: &'a str,
     pub(super) policy: &'a Mirror,
     pub(super) id: u64,
+    /// The log's. Until that has one, it is what the marks and the site's claim imply.
+    pub(super) record: Record,
+    pub(super) keeps_records: bool,
     /// Those that have the group's label or its mark, also if they are no [members](Self::members).
     pub(super) disks: Vec<Disk>,
     pub(super) notes: Vec<Note>,
@@ -80,16 +85,20 @@ impl Mirrors<'_> {
         };
         let mut survey = Survey { groups: Vec::new(), emptied: Vec::new(), store };
         for (mirror, policy) in all.iter().filter(|it| choice.mirror.is_none_or(|name| name == it.0)) {
-            let mut groups = BTreeMap::new();
+            let records = self.records(&format!("{:016x}", id_of(mirror, ""))[..MIRROR_DIGITS])?;
             let new = |id| Group {
-                site: &self.site,
+                site: self.site,
                 mirror,
                 policy,
                 id,
+                record: records.as_ref().and_then(|it| it.get(&id)).copied().unwrap_or_default(),
+                keeps_records: records.is_some(),
                 disks: Vec::new(),
                 notes: Vec::new(),
                 claimed_name: None,
             };
+            // Two mirrors may share their first digits, so a record alone makes no group.
+            let mut groups = BTreeMap::new();
             for disk in policy.disks(self.cluster)? {
                 if let Some(id) = group_of(mirror, policy, &disk) {
                     groups.entry(id).or_insert_with(|| new(id)).disks.push(disk);
@@ -102,16 +111,33 @@ impl Mirrors<'_> {
                     groups.entry(id).or_insert_with(|| new(id)).notes.push(note)
                 })
             });
-            for group in groups.into_values().filter(|it| choice.includes(mirror, it.id)) {
-                if group.is_to_be_ended() {
-                    survey.emptied.push(group);
-                } else if !group.disks.is_empty() || group.is_expected() {
+            for mut group in groups.into_values().filter(|it| choice.includes(mirror, it.id)) {
+                group.infer_record();
+                if group.is_shown() {
                     survey.groups.push(group);
+                } else if !group.is_settled() || group.has_applied_points() {
+                    survey.emptied.push(group);
                 }
             }
         }
         survey.groups.sort_by_cached_key(|it| (it.mirror, it.name()));
         Ok(survey)
+    }
+
+    /// Those of the groups whose ids begin like this, or `None` if the cluster has yet to reach format 5.
+    fn records(&self, digits: &str) -> Result<Option<BTreeMap<u64, Record>>> {
+        let listed = match self.cluster.admin().mirror_records(digits) {
+            // A node of release 0.4.0 does not know the request.
+            Err(problem) if ["needs_format", "bad_request"].contains(&&*problem.code) => return Ok(None),
+            listed => listed?,
+        };
+        let parse = |it: &paddock_admin_types::MirrorRecord| {
+            Some((u64::from_str_radix(&it.group, 16).ok()?, serde_json::from_str(&it.record).ok()?))
+        };
+        listed.iter().map(parse).collect::<Option<_>>().map(Some).ok_or_else(|| {
+            Problem::new(Kind::Failed, "later_release", "the cluster runs a later release")
+                .next("upgrade paddock on this host")
+        })
     }
 
     /// Also names the groups that have yet to arrive.
@@ -134,12 +160,17 @@ impl Mirrors<'_> {
         Err(Problem::new(Kind::NotFound, "no_such_mirror", message).next("paddock mirror status"))
     }
 
-    /// Looks the group's disks up again, and its notes if the store has answered before.
+    /// Looks the group's record and disks up again, and its notes if the store has answered before.
     pub(super) fn survey_again(&self, group: &mut Group) -> Result<()> {
+        let records = self.records(&group.key())?;
         let disks = group.policy.disks(self.cluster)?.into_iter();
+        group.keeps_records = records.is_some();
+        group.record = records.and_then(|mut it| it.remove(&group.id)).unwrap_or_default();
         group.disks =
             disks.filter(|disk| group_of(group.mirror, group.policy, disk) == Some(group.id)).collect();
-        if group.notes.is_empty() { Ok(()) } else { self.list_notes_again(group) }
+        let listed = if group.notes.is_empty() { Ok(()) } else { self.list_notes_again(group) };
+        group.infer_record();
+        listed
     }
 
     pub(super) fn list_notes_again(&self, group: &mut Group) -> Result<()> {
@@ -168,37 +199,6 @@ impl Mirrors<'_> {
             ));
         }
         Ok(survey)
-    }
-
-    /// Gives the disks their mark in one event, and then has the group show them as they are. The site has the point.
-    pub(super) fn mark(
-        &self,
-        group: &mut Group,
-        disks: &[Disk],
-        stand: (u32, MirrorSide),
-        point: Option<MirrorPoint>,
-    ) -> Result<()> {
-        let taken_ms = point.and_then(|it| group.time_of(it));
-        self.mark_with_time(group, disks, stand, (point, taken_ms))
-    }
-
-    pub(super) fn mark_with_time(
-        &self,
-        group: &mut Group,
-        disks: &[Disk],
-        (term, side): (u32, MirrorSide),
-        (point, taken_ms): (Option<MirrorPoint>, Option<u64>),
-    ) -> Result<()> {
-        let mark = group.new_mark(term, side, point, disks.len());
-        let new = NewMirrorMark { disks: disks.iter().map(Disk::exact_name).collect(), mark, taken_ms };
-        match self.cluster.admin().set_mirror_mark(&new) {
-            // A node of release 0.4.0 does not know the field. This can go once no upgrade may begin at that release.
-            Err(problem) if problem.code == "bad_request" => {
-                self.cluster.admin().set_mirror_mark(&NewMirrorMark { taken_ms: None, ..new })?;
-            }
-            outcome => outcome?,
-        }
-        self.refresh(group, disks)
     }
 
     /// Looks the disks up until two rounds agree. If a mark or a snapshot came between two of them, a part of the group
@@ -246,31 +246,85 @@ impl Group<'_> {
         MirrorMark { group: self.key(), term, side, snapshot: point.map(|it| it.snapshot(self.id)), disks }
     }
 
-    /// The latest that any of its disks has. Those with an earlier one have left the group.
-    pub(super) fn mark(&self) -> Option<&MirrorMark> {
-        let marks = self.disks.iter().filter_map(|disk| disk.mirror.as_ref());
-        marks
-            .filter(|mark| mark.group == self.key())
-            .max_by_key(|&mark| (mark.term, mark.side, point_of(mark)))
+    fn infer_record(&mut self) {
+        if self.record.version > 0 {
+            return;
+        }
+        let mark = self.marks().max_by_key(|&mark| (mark.term, mark.side, point_of(mark))).map(|mark| {
+            let side = match mark.side {
+                MirrorSide::Source => Side::Source,
+                MirrorSide::Demoted => Side::Demoted,
+                MirrorSide::Standby => Side::Standby,
+            };
+            Mark {
+                group: self.id,
+                term: mark.term,
+                side,
+                point: point_of(mark),
+                disks: mark.disks,
+                taken_ms: None,
+                original: None,
+            }
+        });
+        self.record = claims::own_record(mark, self.claim_of(self.site), &self.traces());
     }
 
-    /// The point in the mark.
+    /// A standby expects every group that the other site leads, so that a promotion misses none.
+    fn is_shown(&self) -> bool {
+        let is_expected = self.standing().leader().is_some()
+            || (self.side() == MirrorSide::Standby && self.next_point().is_some());
+        let is_on_offer = self.record.last.is_some() && !self.standing().has_handed_over();
+        let is_ending = self.record.side == Some(Side::Source) && self.members().is_empty();
+        is_expected || is_on_offer || !(self.disks.is_empty() || is_ending)
+    }
+
+    /// Whether the group has lost its last disk at its source, and this site has only old copies.
+    pub(super) fn has_ended(&self) -> bool {
+        let standing = self.standing();
+        let source =
+            if self.record.side == Some(Side::Standby) { standing.other() } else { Some(&self.record) };
+        source.is_some_and(|it| it.side.is_none())
+            && standing.leader().is_none()
+            && self.disks.iter().all(|disk| side_of(disk) == MirrorSide::Standby)
+    }
+
+    pub(super) fn marks(&self) -> impl Iterator<Item = &MirrorMark> {
+        let key = self.key();
+        self.disks.iter().filter_map(|disk| disk.mirror.as_ref()).filter(move |mark| mark.group == key)
+    }
+
+    /// That of the disks which are at the record's side. Those with an earlier one have left the group.
+    pub(super) fn mark(&self) -> Option<&MirrorMark> {
+        let (side, is_bound) = (self.side(), matches!(self.record.side, Some(Side::Demoted | Side::Standby)));
+        let marks =
+            self.marks().filter(|mark| mark.side == side && (!is_bound || mark.term >= self.record.term));
+        marks.max_by_key(|&mark| (point_of(mark), mark.term))
+    }
+
+    /// A standby's newest whole point. For the other sides, that of the last promotion.
     pub(super) fn point(&self) -> Option<MirrorPoint> {
-        self.mark().and_then(point_of)
+        if self.side() == MirrorSide::Standby { self.mark().and_then(point_of) } else { self.record.base }
     }
 
     pub(super) fn side(&self) -> MirrorSide {
-        let unmarked = if self.disks.is_empty() { MirrorSide::Standby } else { MirrorSide::Source };
-        self.mark().map_or(unmarked, |mark| mark.side)
+        match self.record.side {
+            Some(Side::Source) => MirrorSide::Source,
+            Some(Side::Demoted) => MirrorSide::Demoted,
+            None if self.disks.iter().any(|it| side_of(it) == MirrorSide::Source) => MirrorSide::Source,
+            None | Some(Side::Standby) => MirrorSide::Standby,
+        }
+    }
+
+    pub(super) fn disks_at(&self, side: MirrorSide) -> Vec<Disk> {
+        self.disks.iter().filter(|it| side_of(it) == side).cloned().collect()
     }
 
     /// The disks of the group's next point, or at a standby those of its newest.
     pub(super) fn members(&self) -> Vec<Disk> {
-        let is_member = |disk: &&Disk| match self.side() {
-            MirrorSide::Source => side_of(disk) == MirrorSide::Source,
-            _ => disk.mirror.as_ref() == self.mark(),
-        };
-        self.disks.iter().filter(is_member).cloned().collect()
+        let (side, mark) = (self.side(), self.mark());
+        let mut members = self.disks_at(side);
+        members.retain(|disk| side == MirrorSide::Source || disk.mirror.as_ref() == mark);
+        members
     }
 
     /// Why this standby does not have all of its newest point any more.
@@ -290,9 +344,9 @@ impl Group<'_> {
         })
     }
 
-    /// A disk that admits guests, and has got the group's label while the group admits none here.
+    /// A disk that has got the group's label while the group admits no guest here, and has yet to become a copy.
     pub(super) fn stray(&self) -> Option<&Disk> {
-        self.disks.iter().find(|it| side_of(it) == MirrorSide::Source && self.side() != MirrorSide::Source)
+        self.disks.iter().find(|it| side_of(it) < self.side())
     }
 
     pub(super) fn awaits_first_copy(&self) -> bool {
@@ -300,8 +354,9 @@ impl Group<'_> {
         self.point().is_none() && (self.side() == MirrorSide::Standby || !is_stored)
     }
 
-    pub(super) fn acks(&self) -> impl Iterator<Item = MirrorPoint> {
-        self.notes.iter().filter_map(|note| if let Note::Ack(point) = note { Some(*point) } else { None })
+    /// The same for a disk and for its copies, and never used twice.
+    pub(super) fn original_of(&self, disk: &Disk) -> String {
+        disk.mirror_original.clone().unwrap_or_else(|| crate::digest(&format!("{}:{}", self.site, disk.id)))
     }
 
     pub(super) fn snapshot_at<'d>(&self, disk: &'d Disk, point: MirrorPoint) -> Option<&'d Snapshot> {

@@ -181,6 +181,22 @@ impl Store {
         self.runtime.block_on(self.remote.put(name, bytes.into()))
     }
 
+    /// Writes empty objects that must stay away once they are deleted. A try that has failed may still arrive, so each try
+    /// gets new names. Returns what came with those that were written.
+    pub(crate) fn put_once<T, const N: usize>(
+        &self,
+        folder: &str,
+        draw: impl Fn() -> (T, [String; N]),
+    ) -> Result<T> {
+        self.call("write to", folder, || async {
+            let (drawn, names) = draw();
+            for name in names {
+                self.remote.place.put(&name, Bytes::new()).await?;
+            }
+            Ok(drawn)
+        })
+    }
+
     /// For an object that must be there.
     pub(crate) fn get(&self, name: &str, most_bytes: usize) -> Result<Bytes> {
         self.runtime.block_on(self.remote.get(name, most_bytes))
@@ -286,14 +302,18 @@ impl Store {
     }
 }
 
+impl Place {
+    async fn put(&self, name: &str, bytes: Bytes) -> Try<()> {
+        match self {
+            Self::Bucket(bucket) => bucket.put(&parse(name)?, bytes).await,
+            Self::Folder(folder) => folder.put(parse(name)?, bytes).await,
+        }
+    }
+}
+
 impl Remote {
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let written = self.persist(|| async {
-            match &*self.place {
-                Place::Bucket(bucket) => bucket.put(&parse(name)?, bytes.clone()).await,
-                Place::Folder(folder) => folder.put(parse(name)?, bytes.clone()).await,
-            }
-        });
+        let written = self.persist(|| self.place.put(name, bytes.clone()));
         written.await.map_err(|failure| self.explain("write", name, failure))?;
         self.pulse.beat();
         Ok(())

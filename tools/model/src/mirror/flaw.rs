@@ -1,4 +1,5 @@
-//! The ways to weaken the proposed protocol.
+//! The ways to weaken the protocol. The product's decision has no switches, so each falsifies what that is told, or what is
+//! done with its steps.
 
 use clap::ValueEnum;
 
@@ -9,10 +10,8 @@ pub enum Flaw {
     TrustsOlderNotes,
     /// The log takes a change that was decided for an earlier version of the record.
     IgnoresVersion,
-    /// The standby is promoted on the word of the demoted source's note.
-    PromotesWithoutPermit,
-    /// The demoted source opens again if no note says that the standby has.
-    CallsOffWithoutPermit,
+    /// A demoted group is opened on the word of the notes.
+    OpensWithoutPermit,
     /// A site does not read its permit again after it has deleted the other's.
     ReadsPermitOnce,
     /// The permits are written with each note of a demoted source.
@@ -21,42 +20,22 @@ pub enum Flaw {
     StoreServesDeleted,
     /// A standby that has lost a disk is promoted.
     PromotesPartOfGroup,
-    /// A demoted site becomes the standby of any source, at whichever point that began.
-    FollowsAnySource,
+    /// A standby that has taken the source's permit, and then loses a disk, does not say so.
+    NeverDeclines,
+    /// A demoted site that has lost a disk becomes a standby that seems to have its whole point.
+    FollowsAsIfWhole,
     /// A site that sees a split publishes no note.
     SilentInSplit,
-    /// A site yields without force although it was promoted by force itself.
-    ForcedSiteYields,
-    /// A site forgets its forced promotion when the standby has a point from before that.
-    AnyAcknowledgementEndsForce,
-    /// A site that has no point in common with the other keeps none when it rejoins.
-    RejoinsWithoutPoint,
-    /// A site that has rejoined gives its point's time, before it has applied one of the other site's.
-    RejoinKeepsTime,
+    /// A site forgets its forced promotion once it has told the store.
+    ForgetsForce,
     /// `rejoin` returns the disks to the common point without a snapshot.
     RejoinKeepsNothing,
-    /// A point goes into any closed disk of the part's name.
+    /// A point goes into a copy of the part's name, although that is another disk's.
     FindsCopyByName,
-    /// A point goes into its members' copies even if it does not descend from theirs.
-    IgnoresDescent,
-    /// A disk stays a member after a change of its project, until the next point.
-    MemberOutlivesProject,
-    /// A runner enrols the disks that it has listed, whichever labels they have by now.
-    EnrolsRelabelledDisk,
-    /// A point has the time of its snapshots, and not that at which its disks were listed.
-    DatesBySnapshot,
+    /// A point goes into a copy of the part's name, although another group's point needs that.
+    OverwritesOtherGroupsCopy,
+    /// A point goes into a copy of the part's name, although that is another project's.
+    OverwritesOtherProjectsCopy,
     /// The standby dates a point by its arrival.
     DatesByArrival,
-    /// In an upgrade, a source leaves the old layout before its standby has.
-    SourceConvertsFirst,
-    /// In an upgrade, a standby leaves the old layout while its source may still run the old release.
-    ConvertsAlone,
-    /// In an upgrade, a disk takes the member's id of the copy of its name, whatever the checksums.
-    BindsByName,
-}
-
-impl Flaw {
-    pub fn is_of_upgrade(self) -> bool {
-        matches!(self, Self::SourceConvertsFirst | Self::ConvertsAlone | Self::BindsByName)
-    }
 }

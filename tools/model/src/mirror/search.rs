@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use clap::ValueEnum;
 use fastrand::Rng;
+use paddock_mirror::Order;
 
-use super::decision::Order;
 use super::promises::Healing;
-use super::world::{Act, Event, SITES, World};
+use super::world::{Act, Event, SITES, View, World};
 use super::{Breach, Flaw, Kind, Protocol};
 
 const MAX_EVENTS: usize = 70;
@@ -67,6 +67,18 @@ impl fmt::Debug for Counterexample {
     }
 }
 
+#[derive(Default)]
+struct Seen {
+    states: HashSet<u64>,
+    healed: HashSet<u64>,
+}
+
+fn hash(state: &impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    state.hash(&mut hasher);
+    hasher.finish()
+}
+
 fn is_within(act: Act, kinds: &[Kind]) -> bool {
     act.kinds().iter().flatten().all(|it| kinds.contains(it))
 }
@@ -88,35 +100,47 @@ impl Search {
     /// Visits each state that so many acts of guests and operators reach, with any work of the runners between them, and
     /// heals it. Returns their number. It remembers a state by 64 bits.
     pub fn visit_all(&self, acts: usize) -> Result<usize, Counterexample> {
-        let mut seen = HashSet::new();
+        let mut seen = Seen::default();
         for is_mirrored in [true, false] {
             let (world, mut events) = (World::new(self.protocol, self.flaw, is_mirrored), Vec::new());
             if let Some(breach) = self.visit(&world, acts, &mut seen, &mut events) {
                 return Err(self.shorten(Counterexample::new(breach, is_mirrored, events)));
             }
         }
-        Ok(seen.len())
+        Ok(seen.states.len())
     }
 
-    fn visit(
-        &self,
-        world: &World,
-        acts: usize,
-        seen: &mut HashSet<u64>,
-        trail: &mut Vec<Event>,
-    ) -> Option<Breach> {
-        let mut hasher = DefaultHasher::new();
-        (world, acts).hash(&mut hasher);
-        if !seen.insert(hasher.finish()) {
+    /// The same, from the state in which A has demoted a group that B has a copy of.
+    pub fn visit_all_after_demotion(&self, acts: usize) -> Result<usize, Counterexample> {
+        let (mut world, mut seen) = (World::new(self.protocol, self.flaw, true), Seen::default());
+        let mut events = vec![Event(0, Act::Do(Order::Demote, 0, View::Fresh))];
+        world.take(events[0]).expect("it is possible");
+        match self.visit(&world, acts, &mut seen, &mut events) {
+            Some(breach) => Err(self.shorten(Counterexample::new(breach, true, events))),
+            None => Ok(seen.states.len()),
+        }
+    }
+
+    fn visit(&self, world: &World, acts: usize, seen: &mut Seen, trail: &mut Vec<Event>) -> Option<Breach> {
+        if !seen.states.insert(hash(&(world, acts))) {
             return None;
         }
-        if let Some(breach) = self.heal(world.clone()) {
+        // Healing takes most of the time, and needs neither paused processes nor old listings.
+        let mut rested = World { paused: Default::default(), ..world.clone() };
+        rested.store.forget_the_past();
+        if seen.healed.insert(hash(&rested))
+            && let Some(breach) = self.heal(world.clone())
+        {
             return Some(breach);
         }
         for event in world.events().into_iter().filter(|it| is_within(it.1, &self.kinds)) {
             let Some(acts) = acts.checked_sub(usize::from(event.1.is_counted())) else { continue };
             let mut next = world.clone();
             let Some(breaches) = next.take(event) else { continue };
+            // States that differ only in what no event can see count as one.
+            if !self.kinds.contains(&Kind::OldListing) {
+                next.store.forget_the_past();
+            }
             trail.push(event);
             if let Some(breach) = self.pick(breaches).or_else(|| self.visit(&next, acts, seen, trail)) {
                 return Some(breach);

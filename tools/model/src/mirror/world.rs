@@ -4,21 +4,24 @@ use std::fmt;
 
 use clap::ValueEnum;
 
+use paddock_mirror::{Mark, Order, Permits, Record, Side};
+
 use super::Flaw;
-use super::decision::{Id, Order, Side};
+use super::present::Process;
 use super::promises::{Healing, Ledger};
-use super::proposed::{Proposed, Role};
-use super::released::{self, Mark, Snapshot};
+use super::survey::{Listing, Note, Snapshot, Store, Survey, side_of};
 
 /// A bit for each write.
 pub(super) type Writes = u16;
+/// It is never used twice.
+pub(super) type Id = u16;
 pub(super) type Site = usize;
 pub(super) type Group = usize;
 
 pub(super) const SITES: [&str; 2] = ["A", "B"];
 /// The first two groups are of one project, and the third of another.
 pub(super) const GROUPS: usize = 3;
-const NAMES: u8 = 2;
+const NAMES: Id = 2;
 const MAX_WRITES: u8 = 15;
 
 pub(super) fn project_of(group: Group) -> usize {
@@ -29,9 +32,18 @@ pub(super) fn project_of(group: Group) -> usize {
 pub enum Protocol {
     /// That of release 0.4.0.
     Released,
-    Proposed,
+    Present,
     /// One group that begins with the released protocol, at sites that upgrade at any time.
     Upgrade,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Release {
+    /// The program of release 0.4.0.
+    Old,
+    /// The present one.
+    InFormat4,
+    InFormat5,
 }
 
 /// What a search may draw, besides the runners' work.
@@ -60,7 +72,7 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum View {
     Fresh,
-    /// As it was so many notes ago.
+    /// With the other site's record as it was so many notes ago. With 0, all as at the site's last listing.
     Old(usize),
     /// Without this note.
     Cut(usize),
@@ -78,15 +90,15 @@ pub(super) enum Act {
     Regroup(usize),
     ChangeProject(usize),
     Make {
-        name: u8,
+        name: Id,
         group: Group,
     },
     /// Carries the order out to its end.
     Do(Order, Group, View),
     /// Starts a process, which decides its first step and is paused. An earlier paused one is killed.
     Begin(Order, Group, View),
-    /// The paused process takes its step, and decides the next.
-    Resume(View),
+    /// The paused process takes its step, and decides the next. If this is set, it looks everything up again for that.
+    Resume(bool),
     Upgrade,
 }
 
@@ -127,14 +139,13 @@ impl Act {
             Self::Make { .. } => only(Kind::Make),
             Self::Do(order, _, view) => [of_order(order), None, of_view(view)],
             Self::Begin(order, _, view) => [of_order(order), Some(Kind::Pause), of_view(view)],
-            Self::Resume(view) => [None, None, of_view(view)],
-            Self::Upgrade => [None; 3],
+            Self::Resume(_) | Self::Upgrade => [None; 3],
         }
     }
 
     /// Returns `None` if the store has no fault in it.
     pub(super) fn with_fresh_view(mut self) -> Option<Self> {
-        let (Self::Do(.., view) | Self::Begin(.., view) | Self::Resume(view)) = &mut self else {
+        let (Self::Do(.., view) | Self::Begin(.., view)) = &mut self else {
             return None;
         };
         (std::mem::replace(view, View::Fresh) != View::Fresh).then_some(self)
@@ -149,23 +160,23 @@ impl Act {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Disk {
     pub(super) id: Id,
-    /// A disk without one has a name that no other wants.
-    pub(super) name: Option<u8>,
+    pub(super) name: Id,
     /// The group that its labels name, and so its project.
     pub(super) label: Group,
     pub(super) data: Writes,
     /// What its users' snapshots have, and those named `diverged`.
     pub(super) kept: Writes,
-    pub(super) role: Role,
-    /// These two are the released protocol's.
+    /// The id of the disk that it is, or is a copy of.
+    pub(super) original: Id,
     pub(super) mark: Option<Mark>,
     pub(super) snapshots: Vec<Snapshot>,
 }
 
 /// Where a group stands at one site, in terms that both protocols have.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Standing {
-    pub(super) side: Side,
+pub(super) struct State {
+    /// `None` if the site lacks the group, or has only old copies.
+    pub(super) side: Option<Side>,
     pub(super) members: usize,
     /// What the members have.
     pub(super) data: Writes,
@@ -183,9 +194,10 @@ pub(super) struct World {
     pub(super) disks: [Vec<Disk>; 2],
     pub(super) now: u8,
     pub(super) ids: [Id; 2],
-    pub(super) has_upgraded: [bool; 2],
-    pub(super) released: released::Store,
-    pub(super) proposed: Proposed,
+    pub(super) releases: [Release; 2],
+    pub(super) store: Store,
+    pub(super) records: [[Record; GROUPS]; 2],
+    pub(super) paused: [Option<Process>; 2],
     pub(super) ledger: Ledger,
 }
 
@@ -197,10 +209,12 @@ impl World {
             flaw,
             disks: Default::default(),
             now: 0,
-            ids: [0, 1],
-            has_upgraded: [false; 2],
-            released: Default::default(),
-            proposed: Default::default(),
+            // An id is also a name that no other disk wants.
+            ids: [100, 101],
+            releases: [if protocol == Protocol::Present { Release::InFormat5 } else { Release::Old }; 2],
+            store: Store::default(),
+            records: Default::default(),
+            paused: Default::default(),
             ledger: Default::default(),
         };
         for act in [Act::Make { name: 0, group: 0 }, Act::Write(0)] {
@@ -222,33 +236,67 @@ impl World {
         self.ids[site]
     }
 
-    pub(super) fn is_released(&self, site: Site, group: Group) -> bool {
-        match self.protocol {
-            Protocol::Released => true,
-            Protocol::Proposed => false,
-            Protocol::Upgrade => self.proposed.records[site][group].side == Side::Absent,
+    /// With a store that is well.
+    pub(super) fn look(&self, site: Site, group: Group) -> Survey<&Self, &Listing> {
+        let survey = Survey { world: self, site, group, notes: &self.store.notes[group], record: None };
+        if self.releases[site] == Release::Old { survey } else { survey.with_record() }
+    }
+
+    pub(super) fn state(&self, site: Site, group: Group) -> State {
+        let (survey, is_old) = (self.look(site, group), self.releases[site] == Release::Old);
+        let (side, members) =
+            (survey.side(), Vec::from_iter(survey.members().into_iter().map(|it| survey.disk(it))));
+        let lacks_group = match side {
+            _ if is_old => survey.released_lacks_group(),
+            Side::Source => members.is_empty(),
+            Side::Demoted => false,
+            Side::Standby => {
+                let standing = survey.standing();
+                let has_ended =
+                    standing.own.side.is_none() || standing.other().is_some_and(|it| it.side.is_none());
+                standing.leader().is_none() && (has_ended || survey.point().is_none())
+            }
+        };
+        // Disks that were made beside the other site's group are strays.
+        if !is_old && survey.standing().own.side.is_none() && survey.standing().leader().is_some() {
+            return State { side: Some(Side::Standby), ..State::default() };
         }
-    }
-
-    pub(super) fn is_open(&self, site: Site, disk: &Disk) -> bool {
-        disk.mark.is_none_or(|it| it.side == released::Side::Source) && self.proposed.opens(site, disk.role)
-    }
-
-    pub(super) fn standing(&self, site: Site, group: Group) -> Standing {
-        if self.is_released(site, group) {
-            released::standing(self, site, group)
-        } else {
-            self.proposed_standing(site, group)
+        if lacks_group {
+            return State::default();
+        }
+        let point = survey.point().filter(|_| side == Side::Standby);
+        State {
+            side: Some(side),
+            members: members.len(),
+            data: members.iter().fold(0, |all, it| all | it.data),
+            is_whole: survey.is_whole(),
+            point: point.and_then(|it| (it.number & !paddock_mirror::Point::LEAST_LAST).try_into().ok()),
+            as_of: point
+                .filter(|_| survey.is_whole())
+                .and_then(|it| survey.snapshot_at(members[0], it))
+                .map(|it| it.time),
         }
     }
 
     /// What status says while the store is well.
     pub(super) fn shows_split(&self, site: Site, group: Group) -> bool {
-        if self.is_released(site, group) {
-            return released::shows_split(self, site, group);
+        let survey = self.look(site, group);
+        if self.releases[site] == Release::Old {
+            survey.released_shows_split()
+        } else {
+            survey.facts(Permits::Untouched).is_split()
         }
-        let note = self.proposed.note(site, group, View::Fresh);
-        note.is_some_and(|it| self.proposed.records[site][group].is_split_from(it))
+    }
+
+    /// Whether a demoted group lacks both its permits. That takes two promotions which overlap, or release 0.4.0.
+    pub(super) fn lacks_permits(&self, group: Group) -> bool {
+        let is_stored =
+            |last| self.store.notes[group].iter().any(|it| matches!(*it, Note::Permit(it, _) if it == last));
+        let last_at = |site| {
+            let survey = self.look(site, group);
+            survey.record?.last.or(survey.standing().offer())
+        };
+        (0..2).filter_map(last_at).any(|last| !is_stored(last))
     }
 
     /// Those that either site has ever had.
@@ -278,16 +326,16 @@ impl World {
                     use Order::*;
                     for order in [Run, Demote, Promote, ForcePromote, Rejoin, ForceRejoin] {
                         add(Act::Do(order, group, view));
-                        if !self.is_released(site, group) {
+                        if self.releases[site] != Release::Old {
                             add(Act::Begin(order, group, view));
                         }
                     }
-                    if self.proposed.paused_group(site) == Some(group) {
-                        add(Act::Resume(view));
-                    }
                 }
             }
-            if self.protocol == Protocol::Upgrade && !self.has_upgraded[site] {
+            if self.paused[site].is_some() {
+                [false, true].into_iter().for_each(|it| add(Act::Resume(it)));
+            }
+            if self.protocol == Protocol::Upgrade {
                 add(Act::Upgrade);
             }
         }
@@ -295,22 +343,25 @@ impl World {
     }
 
     fn views(&self, site: Site, group: Group) -> Vec<View> {
-        let (old, cut) = if self.is_released(site, group) {
-            (1, self.released.count(group))
-        } else {
-            let notes = self.proposed.notes[1 - site][group].len();
-            (notes.saturating_sub(1), notes.min(1))
-        };
-        [View::Fresh].into_iter().chain((1..=old).map(View::Old)).chain((0..cut).map(View::Cut)).collect()
+        // The released protocol's own bugs are not the upgrade's.
+        if self.protocol == Protocol::Upgrade && self.releases[site] == Release::Old {
+            return vec![View::Fresh];
+        }
+        let old = (0..self.store.past[1 - site][group].len().max(1)).map(View::Old);
+        [View::Fresh]
+            .into_iter()
+            .chain(old)
+            .chain((0..self.store.notes[group].len()).map(View::Cut))
+            .collect()
     }
 
     /// Returns `None` if the event is not possible, or changes nothing.
     pub(super) fn apply(&mut self, Event(site, act): Event) -> Option<()> {
-        let open =
-            |world: &Self, disk| world.disks[site].get(disk).filter(|it| world.is_open(site, it)).cloned();
         match act {
             Act::Write(disk) => {
-                open(self, disk).filter(|_| self.now < MAX_WRITES)?;
+                self.disks[site]
+                    .get(disk)
+                    .filter(|it| side_of(it) == Side::Source && self.now < MAX_WRITES)?;
                 self.now += 1;
                 self.disks[site][disk].data |= 1 << self.now;
             }
@@ -320,11 +371,10 @@ impl World {
             }
             Act::Remove(disk) => {
                 self.disks[site].get(disk)?;
-                self.end_membership(site, disk);
                 self.disks[site].remove(disk);
             }
             Act::Rename(disk) => {
-                let name = (0..u8::MAX).find(|&it| self.named(site, Some(it)).is_none());
+                let name = (0..Id::MAX).find(|&it| self.named(site, it).is_none())?;
                 self.disks[site].get_mut(disk)?.name = name;
             }
             Act::Regroup(disk) => {
@@ -333,34 +383,58 @@ impl World {
             Act::ChangeProject(disk) => {
                 let label = &mut self.disks[site].get_mut(disk)?.label;
                 *label = if project_of(*label) == 0 { 2 } else { 0 };
-                if !self.has(Flaw::MemberOutlivesProject) {
-                    self.end_membership(site, disk);
-                }
             }
             Act::Make { name, group } => {
-                self.named(site, Some(name)).is_none().then_some(())?;
-                self.add_disk(site, Some(name), group);
-            }
-            Act::Do(order, group, view) if self.is_released(site, group) => {
-                if order != Order::Run || !self.convert(site, group, view) {
-                    released::carry_out(self, site, group, order, view).then_some(())?;
-                }
+                self.named(site, name).is_none().then_some(())?;
+                self.add_disk(site, name, group);
             }
             Act::Do(order, group, view) => self.carry_out(site, group, order, view)?,
-            Act::Begin(order, group, view) => self.begin(site, group, order, view)?,
-            Act::Resume(view) => self.resume(site, view)?,
-            Act::Upgrade => (!std::mem::replace(&mut self.has_upgraded[site], true)).then_some(())?,
+            Act::Begin(order, group, view) => {
+                // A process without a step would have ended at once.
+                (self.releases[site] != Release::Old).then_some(())?;
+                self.paused[site] = Some(self.clone().start(site, group, order, view)?);
+            }
+            Act::Resume(looks_again) => {
+                let process = self.paused[site].take()?;
+                self.paused[site] = self.perform(site, process, looks_again);
+            }
+            Act::Upgrade => {
+                self.releases[site] = [Release::InFormat4, Release::InFormat5]
+                    .into_iter()
+                    .find(|&it| it > self.releases[site])?;
+            }
         }
         Some(())
     }
 
-    pub(super) fn named(&self, site: Site, name: Option<u8>) -> Option<usize> {
-        self.disks[site].iter().position(|it| name.is_some() && it.name == name)
+    fn carry_out(&mut self, site: Site, group: Group, order: Order, view: View) -> Option<()> {
+        let progress =
+            |it: &Self| (it.disks[site].clone(), it.store.notes[group].clone(), it.records[site][group]);
+        let (before, cached) = (progress(self), self.store.cached[site][group].clone());
+        if self.releases[site] == Release::Old {
+            let mut notes = self.store.list(site, group, view);
+            let mut survey = Survey { world: &mut *self, site, group, notes: &mut notes, record: None };
+            survey.carry_out_as_released(order, view != View::Lost);
+            if view != View::Lost {
+                self.store.cached[site][group] = notes;
+            }
+        } else if let Some(process) = self.start(site, group, order, view) {
+            self.finish(site, process);
+        }
+        if progress(self) == before {
+            self.store.cached[site][group] = cached;
+            return None;
+        }
+        Some(())
     }
 
-    pub(super) fn add_disk(&mut self, site: Site, name: Option<u8>, label: Group) -> usize {
+    pub(super) fn named(&self, site: Site, name: Id) -> Option<usize> {
+        self.disks[site].iter().position(|it| it.name == name)
+    }
+
+    pub(super) fn add_disk(&mut self, site: Site, name: Id, label: Group) -> usize {
         let id = self.new_id(site);
-        self.disks[site].push(Disk { id, name, label, ..Disk::default() });
+        self.disks[site].push(Disk { id, original: id, name, label, ..Disk::default() });
         self.disks[site].len() - 1
     }
 }

@@ -82,7 +82,10 @@ fn removes_snapshot(event: &Event, was: &Disk, snapshot: &Snapshot, left: &[Snap
             Command::RemoveSnapshot { disk, name } | Command::ExpireSnapshot { disk, name },
             _,
         ) => *disk == was.id && *name == snapshot.name,
-        Event::Command(Command::SetMirrorMark { disks, mark }, _) => {
+        Event::Command(
+            Command::SetMirrorMark { disks, mark } | Command::SetMirrorRecord { disks, mark, .. },
+            _,
+        ) => {
             let point = MirrorPoint::of_snapshot(&snapshot.name);
             disks.contains(&was.id)
                 && point.is_some_and(|(group, it)| (group, Some(it)) != (mark.group, mark.point))

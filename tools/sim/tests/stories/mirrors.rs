@@ -2,7 +2,9 @@
 
 use paddock_gateway::OpenError;
 use paddock_membership::MirrorSide::{Demoted, Source, Standby};
-use paddock_membership::{Command, CopyId, Key, MirrorMark, MirrorPoint, MirrorSide, NewToken, Role, Token};
+use paddock_membership::{
+    Command, CopyId, Key, MirrorMark, MirrorPoint, MirrorRecord, MirrorSide, NewToken, Role, Token,
+};
 use paddock_sim::story::{Block, Cluster, Guest, Sim};
 
 use crate::monday;
@@ -17,8 +19,12 @@ fn point(number: u64) -> String {
 
 fn mark(cluster: &mut Cluster, blocks: &[Block], term: u32, side: MirrorSide, number: u64) {
     let point = Some(MirrorPoint { term: 1, number });
-    let mark = MirrorMark { group: GROUP, term, side, point, disks: blocks.len(), taken_ms: None };
-    order(cluster, Command::SetMirrorMark { disks: blocks.iter().map(|it| it.disk).collect(), mark });
+    let mark =
+        MirrorMark { group: GROUP, term, side, point, disks: blocks.len(), taken_ms: None, original: None };
+    order(
+        cluster,
+        Command::SetMirrorMark { disks: blocks.iter().map(|it| it.disk).collect(), mark: mark.into() },
+    );
 }
 
 fn snapshot(cluster: &mut Cluster, block: Block, name: String) {
@@ -172,4 +178,24 @@ fn an_old_source_follows_only_once_a_snapshot_keeps_what_has_diverged() {
     let kept = cluster.clone_disk(block, "diverged", "kept");
     let guest = cluster.open(cluster.gateway(2), kept);
     assert_eq!(cluster.read(guest, kept), "tuesday");
+}
+
+#[test]
+fn a_group_with_a_record_changes_its_side_only_together_with_that_record_s_present_version() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    stop(&mut cluster, guest, block);
+    let change = |cluster: &mut Cluster, replaces, version, side, disks| {
+        let record = Box::new(MirrorRecord { version, side: Some(side), term: 1, ..MirrorRecord::default() });
+        let mark =
+            MirrorMark { group: GROUP, term: 1, side, point: None, disks: 1, taken_ms: None, original: None };
+        order(cluster, Command::SetMirrorRecord { replaces, record, disks, mark: mark.into() });
+    };
+    change(&mut cluster, 0, 1, Source, Vec::new());
+
+    change(&mut cluster, 0, 2, Demoted, vec![block.disk]);
+    mark(&mut cluster, &[block], 1, Demoted, 1);
+    assert_eq!(cluster.disk(block).mirror_side(), Source);
+
+    change(&mut cluster, 1, 2, Demoted, vec![block.disk]);
+    assert_eq!(cluster.disk(block).mirror_side(), Demoted);
 }

@@ -205,3 +205,41 @@ fn a_mirror_can_be_ended_as_the_guide_says_with_both_copies_in_use_and_no_alert(
         assert!(rig.status().exceptions.iter().all(|it| !it.code.starts_with("MIRROR")));
     }
 }
+
+#[test]
+fn an_old_source_that_has_lost_a_demoted_disk_lags_until_that_has_been_copied() {
+    let (a, b) = sites();
+    a.run("mirror demote dr");
+    b.run("mirror promote dr");
+    a.run("disk remove log --with-snapshots --yes");
+
+    a.run("mirror run --once");
+
+    assert_eq!(states(&a), ["db standby lagging"]);
+    super::surprises::heal(&b, &a);
+    assert_eq!(states(&a), ["db standby"]);
+}
+
+#[test]
+fn a_demotion_names_a_disk_that_has_joined_while_it_ran() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    let demotion = executioner.pauses(&mut a.command("mirror demote dr"), 5).unwrap();
+    a.run("disk create late 1M --label mirror=dr --label vm=db");
+
+    demotion.resume();
+
+    assert!(!demotion.finish().success());
+}
+
+#[test]
+fn a_site_that_rejoins_without_one_of_its_disks_lags() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    b.run("mirror promote dr --force");
+    a.run("disk remove log --with-snapshots --yes");
+
+    a.run("mirror rejoin dr");
+
+    paddock_known_issue::expect_failure("it seems whole", || assert!(group(&a).lagging, "it seems whole"));
+}

@@ -4,10 +4,10 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
-
 use super::{Counter, admits_a_guest, group, link_by_s3, moment_of, rehearsed_moment, sync};
+use crate::backups::READ_BYTES;
 use crate::backups::executioner::Executioner;
+use crate::backups::points::refused;
 use crate::nbd::small_cluster;
 use crate::rig::{Background, Rig, succeed, until};
 
@@ -132,31 +132,34 @@ fn a_promotion_during_which_the_group_loses_a_disk_is_refused() {
             last = Counter::at(source, last).count(1);
             source.run("mirror demote dr");
             standby.run("mirror run --once");
-            let paused = executioner.pauses(&mut standby.command("mirror promote dr"), calls);
-            let was_paused = paused.is_some();
-            if let Some(promotion) = paused {
-                finish(standby, "disk remove log --with-snapshots --yes");
+            let promotion = executioner.pauses(&mut standby.command("mirror promote dr"), calls).unwrap();
+            if admits_a_guest(standby) {
                 promotion.resume();
-                assert!(!promotion.finish().success(), "after {calls} calls");
-                assert_eq!(group(standby).state, "standby");
-                standby.run("trash restore log");
-                if calls_move_off { source } else { standby }.run("mirror promote dr");
-            }
-            if !calls_move_off || !was_paused {
+                assert!(promotion.finish().success() && calls > 4, "only {calls} calls were seen");
                 (source, standby) = (standby, source);
+                sync(source, standby);
+                break;
+            }
+            finish(standby, "disk remove log --with-snapshots --yes");
+            promotion.resume();
+            assert!(!promotion.finish().success(), "after {calls} calls");
+            assert_eq!(group(standby).state, "standby");
+            standby.run("trash restore log");
+            // A standby that had taken the source's permit has let the source call the move off.
+            if !calls_move_off && standby.attempt("mirror promote dr").status.success() {
+                (source, standby) = (standby, source);
+            } else {
+                assert!(calls_move_off || calls > 4, "after {calls} calls");
+                source.run("mirror promote dr");
             }
             assert_eq!(moment_of(source, ""), last, "after {calls} calls");
             assert!(!admits_a_guest(standby), "after {calls} calls");
             sync(source, standby);
-            if !was_paused {
-                assert!(calls > 4, "only {calls} calls were seen");
-                break;
-            }
         }
     }
 }
 
-/// The test deletes the standby's claim, as that site's runner does when it sees the source's new one.
+/// The test deletes all that the standby has told the store, as a listing from a cache would lack it.
 #[test]
 fn a_move_is_not_called_off_beside_a_promotion_whose_claim_has_been_withdrawn() {
     let (a, b) = (small_cluster(1), small_cluster(1));
@@ -171,7 +174,7 @@ fn a_move_is_not_called_off_beside_a_promotion_whose_claim_has_been_withdrawn() 
             break;
         }
         let site = standby.admin().cluster().to_string();
-        let script = format!("rclone delete s3:backups/dr/_mirrors --include 'claim.{site}.*'");
+        let script = format!("rclone delete s3:backups/dr/_mirrors --include '*.{site}.*'");
         succeed(&mut server.bash(standby, &script));
 
         paused.resume();
@@ -182,39 +185,49 @@ fn a_move_is_not_called_off_beside_a_promotion_whose_claim_has_been_withdrawn() 
     }
 }
 
-/// Release 0.4.0 opens the disks before it tells the store, as a forced promotion without the store does.
 #[test]
-fn a_move_is_not_called_off_beside_a_promotion_in_the_order_of_release_0_4_0() {
-    let (a, b) = super::surprises::sites();
-    a.run("mirror demote dr");
-    b.run("mirror run --once");
-    b.run(&format!("mirror promote dr --force --mirror-config {}", without_store(&b)));
-
-    a.attempt("mirror promote dr");
-
-    expect_failure("both sites are open", || assert!(!admits_a_guest(&a), "both sites are open"));
-}
-
-#[test]
-fn a_move_can_be_called_off_although_the_source_has_seen_the_claim_of_a_refused_promotion() {
+fn a_move_can_be_called_off_although_an_interrupted_promotion_has_taken_the_source_s_permit() {
     let (a, b) = (small_cluster(1), small_cluster(1));
     let (server, executioner) = link_by_s3([&a, &b], "");
     a.run("mirror demote dr");
     b.run("mirror run --once");
-    let script = "rclone lsf -R s3:backups/dr/_mirrors --include 'claim.*.2.*' --files-only";
+    let script = "rclone lsf -R s3:backups/dr/_mirrors --include 'permit.*.demoted' --files-only";
     for calls in 0.. {
         assert!(executioner.kills(&mut b.command("mirror promote dr"), calls));
-        if !succeed(&mut server.bash(&b, script)).is_empty() {
+        if succeed(&mut server.bash(&b, script)).is_empty() {
             break;
         }
     }
     a.run("mirror run --once");
+    refused(&a, "mirror promote dr", "not_demoted");
     finish(&b, "disk remove log --with-snapshots --yes");
-    assert!(!b.attempt("mirror promote dr").status.success());
 
-    let is_called_off = a.attempt("mirror promote dr").status.success();
+    b.run("mirror run --once");
+    b.run("trash restore log");
+    a.run("mirror promote dr");
 
-    expect_failure("it takes force", || assert!(is_called_off, "it takes force"));
+    refused(&b, "mirror promote dr", "not_demoted");
+}
+
+#[test]
+fn a_demotion_sends_only_changes_although_the_service_drops_their_bases_at_any_of_its_steps() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (_server, executioner) = link_by_s3([&a, &b], "");
+    let mut last = Counter::at(&a, 0).count(200);
+    sync(&a, &b);
+    let read = a.metric("g1", READ_BYTES);
+    for calls in 3..9 {
+        a.run("mirror run --once");
+        let demotion = executioner.pauses(&mut a.command("mirror demote dr"), calls).unwrap();
+        sync(&b, &a);
+        demotion.resume();
+        assert!(demotion.finish().success(), "after {calls} calls");
+        a.run("mirror promote dr");
+        last = Counter::at(&a, last).count(1);
+    }
+
+    let blocks = (a.metric("g1", READ_BYTES) - read) / 4096;
+    assert!(blocks < 100, "the disks were copied in full: {blocks} blocks were read");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod faults;
 mod names;
 mod surprises;
 mod terms;
+mod upgrades;
 
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

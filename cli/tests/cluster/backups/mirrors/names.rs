@@ -2,9 +2,10 @@
 
 use super::surprises::{heal, shell, sites};
 use super::{Counter, group, moment_of, sync};
+use crate::backups::contents;
 use crate::backups::points::refused;
 use crate::backups::settings::{found_shop, opens_at};
-use crate::rig::Rig;
+use crate::rig::{Rig, until};
 
 fn run_at_node(rig: &Rig) -> bool {
     rig.attempt(&format!("mirror run --once --socket {}", rig.process("n1").socket.display()))
@@ -124,14 +125,54 @@ fn a_project_raises_its_own_limit_after_a_move() {
     found_shop(&a);
     found_shop(&b);
     as_shop(&a, "disk create till 1M --label mirror=dr");
-    as_shop(&a, "disk limit till --operations 100");
+    as_shop(&a, "disk create capped 1M --label mirror=dr");
+    a.run("disk limit capped --operations 300");
+    for line in ["disk limit till --operations 100", "disk limit capped --operations 100"] {
+        as_shop(&a, line);
+    }
     a.run("mirror demote dr");
     b.run("mirror promote dr");
 
     as_shop(&b, "disk limit till --operations 5000");
+    as_shop(&b, "disk limit capped --operations 5000");
 
-    let limit = b.admin().disk("till").unwrap().limits.operations_per_second;
-    paddock_known_issue::expect_failure("it is a ceiling", || {
-        assert_eq!(limit, Some(5000), "it is a ceiling")
-    });
+    let limits = ["till", "capped"].map(|disk| b.admin().disk(disk).unwrap().limits.operations_per_second);
+    assert_eq!(limits, [Some(5000), Some(300)]);
+}
+
+#[test]
+fn a_disk_that_is_restored_beside_its_mirrored_original_joins_neither_its_group_nor_its_mirror() {
+    let (a, b) = sites();
+    sync(&a, &b);
+    shell(&a, "paddock backup init backups --key-copy copy.key; paddock backup now data");
+
+    a.run("backup restore data --as trial");
+    a.run("disk rename data root");
+    a.run("backup restore data --as later-trial");
+
+    let groups: Vec<super::Group> = a.json("mirror status");
+    assert_eq!(Vec::from_iter(groups.iter().map(|it| it.disks.join(" "))), ["log root"]);
+}
+
+#[test]
+fn a_new_disk_does_not_overwrite_the_last_copy_of_the_one_that_had_its_name_at_either_site() {
+    let (a, b) = sites();
+    for (source, standby, byte) in [(&a, &b, 7), (&b, &a, 8)] {
+        source.client("data").write(0, &[byte; 512]).unwrap();
+        sync(source, standby);
+        let old = standby.admin().disk("data").unwrap();
+        let point = old.mirror.unwrap().snapshot.unwrap();
+        until("it is removed", || source.attempt("disk remove data --with-snapshots --yes").status.success());
+        source.run("disk create data 2M --label mirror=dr --label vm=db");
+        // This one is copied in full too, and into its own copy.
+        source.run(&format!("disk remove log@{point} --yes"));
+
+        heal(source, standby);
+        source.run("mirror demote dr");
+        standby.run("mirror promote dr");
+
+        assert_eq!(contents(standby, &format!("data.old-{}@{point}", old.id))[..512], [byte; 512]);
+        assert_eq!(contents(standby, "data")[..512], [0; 512]);
+        assert!(standby.admin().disks().unwrap().iter().all(|it| !it.name.starts_with("log.old")));
+    }
 }

@@ -6,6 +6,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::CopyId;
 
 use super::{Counter, admits_a_guest, group, link, moment_of, place_of, rehearsed_moment, sync};
+use crate::backups::faulty::{FaultyStore, store_in};
 use crate::backups::points::{objects, refused};
 use crate::backups::{MIB, bash, contents};
 use crate::nbd::small_cluster;
@@ -14,8 +15,27 @@ use crate::rig::{Background, Rig, succeed, until};
 /// The store is the folder `store` of the source.
 pub(super) fn sites() -> (Rig, Rig) {
     let (a, b) = (small_cluster(1), small_cluster(1));
-    link([&a, &b], "", a.dir().join("store").to_str().unwrap(), bash);
+    let (store, variables) = store_in(&a.dir().join("store"));
+    link([&a, &b], "", &store, |rig, script| bash(rig, &format!("{variables} {script}")));
     (a, b)
+}
+
+#[test]
+fn a_group_moves_and_rejoins_through_a_store_that_spoils_answers_and_cuts_its_listings() {
+    let (a, b) = (small_cluster(1), small_cluster(1));
+    let (store, variables) = FaultyStore::over(&a.dir().join("store"));
+    link([&a, &b], "", &store, |rig, script| bash(rig, &format!("{variables} {script}")));
+    Counter::at(&a, 0).count(5);
+    shell(&a, "paddock mirror demote dr; paddock mirror promote dr; paddock mirror demote dr");
+    b.run("mirror promote dr");
+    Counter::at(&b, 5).count(1);
+    b.run("mirror run --once");
+
+    a.run("mirror promote dr --force");
+    b.run("mirror rejoin dr");
+    sync(&a, &b);
+
+    assert_eq!((moment_of(&a, ""), rehearsed_moment(&b)), (6, 6));
 }
 
 /// The standby asks for what it lacks in one round, and gets it in the next.

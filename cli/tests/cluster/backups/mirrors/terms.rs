@@ -44,11 +44,11 @@ fn a_second_last_point_does_not_pass_for_the_first_although_the_store_has_forgot
     shell(&a, "rm -r store/_mirrors/dr/state");
     replace_disks(&a);
     Counter::at(&a, 0).count(9);
-    a.run("mirror demote dr");
+    refused(&a, "mirror demote dr", "not_demoted");
 
-    refused(&b, "mirror promote dr", "mirror_differs");
+    refused(&b, "mirror promote dr", "not_demoted");
 
-    a.run("mirror promote dr");
+    a.run("mirror promote dr --force");
     heal(&a, &b);
     a.run("mirror demote dr");
     b.run("mirror promote dr");
@@ -98,7 +98,8 @@ fn a_demoted_site_that_is_promoted_without_the_store_is_not_told_to_yield() {
 
     a.attempt("mirror run --once");
 
-    assert_eq!([group(&a).state, group(&b).state], ["split", "split"]);
+    assert_eq!([group(&a).state, group(&b).state], ["source", "split"]);
+    refused(&a, "mirror rejoin dr", "not_split");
     b.run("mirror rejoin dr");
     heal(&a, &b);
     assert_eq!(rehearsed_moment(&b), 5);
@@ -108,10 +109,10 @@ fn a_demoted_site_that_is_promoted_without_the_store_is_not_told_to_yield() {
 fn a_move_is_not_called_off_by_a_listing_that_lacks_the_other_site_s_promotion() {
     let (a, b) = sites();
     a.run("mirror demote dr");
-    let earlier = objects(&a, "/claim.");
+    let earlier = objects(&a, "/state/");
     b.run("mirror promote dr");
-    for claim in objects(&a, "/claim.").into_iter().filter(|it| !earlier.contains(it)) {
-        fs::remove_file(claim).unwrap();
+    for note in objects(&a, "/state/").into_iter().filter(|it| !earlier.contains(it)) {
+        fs::remove_file(note).unwrap();
     }
 
     refused(&a, "mirror promote dr", "not_demoted");
@@ -134,6 +135,48 @@ fn a_standby_is_not_promoted_by_a_listing_from_before_the_move_was_called_off() 
     promotion.resume();
 
     assert!(!promotion.finish().success() && !admits_a_guest(&b));
+}
+
+#[test]
+fn neither_of_two_sites_that_were_both_forced_rejoins_without_force() {
+    let (a, b) = sites();
+    a.run("mirror demote dr");
+    b.run("mirror run --once");
+    shell(&a, "mv store away");
+    for rig in [&a, &b] {
+        rig.run("mirror promote dr --force");
+    }
+    shell(&a, "mv away store");
+    Counter::at(&a, 0).count(5);
+
+    for rig in [&a, &b] {
+        rig.attempt("mirror run --once");
+    }
+
+    for rig in [&a, &b] {
+        assert_eq!(group(rig).state, "split");
+        refused(rig, "mirror rejoin dr", "may_be_live");
+    }
+    b.run("mirror rejoin dr --force");
+    heal(&a, &b);
+    assert_eq!(rehearsed_moment(&b), 5);
+}
+
+#[test]
+fn a_new_cluster_follows_in_place_of_a_lost_source_whose_notes_stay() {
+    let ((a, b), c) = (sites(), small_cluster(1));
+    sync(&a, &b);
+    b.run("mirror promote dr --force");
+    Counter::at(&b, 0).count(5);
+    shell(&c, &format!("cp {}/mirror.{{toml,key}} .", b.dir().display()));
+
+    heal(&b, &c);
+    b.run("mirror demote dr");
+    c.run("mirror promote dr");
+
+    assert_eq!(moment_of(&c, ""), 5);
+    sync(&c, &b);
+    assert_eq!([group(&a).state, group(&b).state, group(&c).state], ["split", "standby", "source"]);
 }
 
 #[test]
