@@ -88,7 +88,13 @@ Each [`Flaw`](../tools/model/src/mirror/flaw.rs) takes one rule away, and `--bre
 An *act* is a write, a change to a disk, a command or a pause. The runners' steps between acts are not counted. Each may see its last listing again, any earlier note of the other site, or a listing that lacks any one object. A run has up to 70 events. There are three groups in two projects.
 From every visited state, and from the end of every run, the model follows the guide to one source and one standby, and then makes a planned move. It may use force for that only in a split, in an upgrade, or in the cases under [the costs](#what-it-costs).
 
-@@SIZES
+| `paddock-model mirror` | Breaches |
+| --- | --- |
+| `--runs 15000`, and 52,500 further runs just before the last two changes of the rules | none |
+| `--protocol upgrade --runs 10000` | none |
+| `--acts 1`, and `--acts 3 --only demote,promote,pause`, before the last change | none |
+
+The first model was searched far deeper, with 4 million runs and every state of two acts. This one is slower, and was searched on a shared machine, so a rare breach may well remain.
 
 ## What the checks excuse
 

@@ -152,7 +152,16 @@ fn error(status: u16, code: &str) -> Answer {
 /// The words for the store that is this folder, and the variables that those need. If `PADDOCK_FAULTY_STORE` is set, a faulty
 /// server stands before it.
 pub(super) fn store_in(folder: &Path) -> (String, &'static str) {
-    match std::env::var_os("PADDOCK_FAULTY_STORE") {
+    // These put a pipe or a file in the way, or read ranges.
+    const NEED_A_FOLDER: [&str; 4] = [
+        "a_group_keeps_its_last_whole_moment_while_one_disk_s_uploads_fail",
+        "a_group_restores_only_from_a_moment_that_all_its_disks_have",
+        "a_restore_that_is_killed_or_fails_is_no_policy_s_business_and_leaves_its_name_to_others",
+        "what_the_scripts_have_stored_restores_as_private_and_only_if_it_is_whole",
+    ];
+    let needs_a_folder =
+        thread::current().name().is_some_and(|test| NEED_A_FOLDER.iter().any(|it| test.ends_with(it)));
+    match std::env::var_os("PADDOCK_FAULTY_STORE").filter(|_| !needs_a_folder) {
         Some(_) => FaultyStore::over(folder),
         None => (folder.display().to_string(), ""),
     }

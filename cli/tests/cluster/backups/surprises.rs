@@ -127,6 +127,8 @@ fn a_group_restore_takes_the_later_of_two_moments_of_one_second() {
     init(&rig);
     set_policy(&rig, "every = '1s'\nsnapshots = 9\nbackups = 9");
     let config = fs::read_to_string(rig.dir().join("backup.toml")).unwrap();
+    // The copy has the mode that a file with keys needs.
+    fs::copy(rig.dir().join("backup.toml"), rig.dir().join("earlier.toml")).unwrap();
     fs::write(rig.dir().join("earlier.toml"), config.replace("nightly", "weekly")).unwrap();
     rig.run("disk create vm 1M --label backup=yes --label vm=web");
     // The later snapshot has the name that sorts first.
