@@ -79,6 +79,30 @@ fn a_stalled_slot_s_replicas_join_the_epoch_that_was_announced_for_an_earlier_ar
     assert!(victims[..2].iter().all(|&it| cluster.member(it).state.is_present()));
 }
 
+#[test]
+fn an_arrival_that_ends_a_stall_goes_ahead_of_the_stand_ins_that_wait_for_an_epoch() {
+    let (mut cluster, _, _, victims) = monday_on_plain_nodes(Sim::new());
+    let (others, leader) = (cluster.nodes_but(&victims), cluster.leader().unwrap());
+    let reports = cluster.intercept_all(Traffic::ResyncReports);
+    let cut = isolate(&mut cluster, &victims, &others);
+    cluster.run_for(CUTS[0]);
+    assert!(cluster.has_intercepted(reports));
+
+    let (before, epoch) = (cluster.state().position(), cluster.state().epoch());
+    let confirmations = cluster.intercept(Traffic::Heartbeats, &others, &[leader]);
+    cluster.release(reports);
+    cut.into_iter().for_each(|it| cluster.lose(it));
+    cluster.run_for(Duration::from_millis(60));
+    cluster.release_in_order(confirmations);
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+
+    let entries = cluster.control(leader).unwrap().view().unwrap().entries_after(before);
+    let first = entries.iter().flat_map(|it| &it.proposals).map(|it| &it.event);
+    let mut first = first.filter(|it| it.is_recovery() || matches!(it, Event::Arrive(_)));
+    assert!(matches!(first.next(), Some(Event::Arrive(_))));
+    cluster.settle();
+}
+
 fn listeners(cluster: &Cluster) -> Vec<HostId> {
     [cluster.voters(), cluster.grantors()].concat()
 }
