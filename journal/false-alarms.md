@@ -58,7 +58,8 @@ Of their 2.4 and 2.8 s, the 28 nodes' control threads took 0.5 and 0.6, their dr
 In the run of 1,523 ms, the nodes had noticed within 20 ms, and had the log after 210. The rest went into large epochs, since each arrival opens a fill for every seat that has a stand-in, and every process applies that.
 Three nodes rejoined after 500 to 570 ms. Another epoch followed at once, and their boots were logged only after 1,200. The fourth node's arrival was in neither epoch.
 
-We infer that the fourth arrival's short gap hastened the second epoch, and that older reports of stand-ins then filled it. So steps of recovery now wait while an arrival that ends a stall does. A story shows that order, but all figures above are from before it.
+We infer that the fourth arrival's short gap hastened the second epoch, and that older reports of stand-ins then filled it. So steps of recovery now wait while an arrival that ends a stall does. A story shows that order, and all figures above are from before it.
+It shows no gain on these cores: 1,925 and 2,191 ms with 20,000 disks. With 200 disks at the pace of 1,000 nodes, the last of 24 guests went on 251 ms after a cut of 9 s, and 192 ms after one of 60 s.
 A rehearsal still holds a drive's boot back, although guests wait for it.
 An arrival that opened its fills only in a later epoch would be small at any size. That changes a rule of the log, and was not tried.
 
