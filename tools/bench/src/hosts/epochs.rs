@@ -109,21 +109,22 @@ impl Epochs {
     /// For each host, how much later than the median node its nodes usually say that they installed an epoch.
     ///
     /// That lag is taken for the error of the host's clock, so a real delay that a host has at every epoch is
-    /// hidden too. Gateways are often late, so a load host's error is the least lag that it has ever had.
+    /// hidden too. Gateways are often late, so a load host's error is the lag of its quickest tenth.
     fn clock_errors(&self) -> BTreeMap<usize, Micros> {
         let mut lags = BTreeMap::<usize, Vec<Micros>>::new();
-        let mut least_lags = BTreeMap::<usize, Micros>::new();
+        let mut gateways_lags = BTreeMap::<usize, Vec<Micros>>::new();
         for Epoch { installs, gateways_installs, .. } in self.0.values().filter(|it| !it.installs.is_empty())
         {
-            let median = low_median(installs.iter().map(|install| install.at).collect());
+            let median = share_among(installs.iter().map(|install| install.at).collect(), 50);
             for install in installs {
                 lags.entry(install.host).or_default().push(install.at - median);
             }
             for &Stamped { host, at } in gateways_installs {
-                least_lags.entry(host).and_modify(|it| *it = (at - median).min(*it)).or_insert(at - median);
+                gateways_lags.entry(host).or_default().push(at - median);
             }
         }
-        lags.into_iter().map(|(host, lags)| (host, low_median(lags))).chain(least_lags).collect()
+        let of_gateways = gateways_lags.into_iter().map(|(host, lags)| (host, share_among(lags, 10)));
+        lags.into_iter().map(|(host, lags)| (host, share_among(lags, 50))).chain(of_gateways).collect()
     }
 }
 
@@ -142,9 +143,9 @@ fn installed_epoch(line: &str) -> Option<(u64, Option<&str>)> {
     Some((number, Some(message.split_once("this node is ")?.1)))
 }
 
-fn low_median(mut values: Vec<Micros>) -> Micros {
+fn share_among(mut values: Vec<Micros>, percent: usize) -> Micros {
     values.sort_unstable();
-    values[(values.len() - 1) / 2]
+    share_of(&values, percent)
 }
 
 #[cfg(test)]
