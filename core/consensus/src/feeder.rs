@@ -144,11 +144,6 @@ impl Feeder {
         }
     }
 
-    /// Whether some reader's turn has come.
-    pub(crate) fn is_behind(&self, now: Time) -> bool {
-        self.due.first().is_some_and(|&(at, _)| at <= now)
-    }
-
     pub(crate) fn deadline(&self) -> Time {
         self.due.first().map_or(self.sweep_at, |&(at, _)| at.max(self.burst.1).min(self.sweep_at))
     }
