@@ -6,15 +6,17 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
+use paddock_credentials::Serial;
 use paddock_event_loop::EventLoop;
 use paddock_learner::{Message, QuorumStatus, Rebuff};
 use paddock_membership::{Event, MemberState, Outcome, ProposalId, View};
-use paddock_net::{Accepted, Lane, LinkEvent, Links};
+use paddock_net::{Accepted, Lane, LinkEvent, LinkId, Links};
 use paddock_process::{ControlEffect, ControlMachine, ControlRequest, ControlTask, Stop, ToControl};
 use paddock_types::{NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
+use crate::backlog::Backlog;
 use crate::liveness::LivenessInput;
 use crate::{ControlPlane, NodeDriver};
 
@@ -23,6 +25,8 @@ use crate::{ControlPlane, NodeDriver};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing commits, and admins' requests must not pile up without end.
 const MAX_SUBMITTED: usize = 4096;
+/// After this much of a turn, the gateways' frames go to the [`Backlog`].
+const GATEWAYS_TURN: Duration = Duration::from_millis(10);
 
 pub(crate) enum ControlInput<M> {
     Link(Box<Accepted>),
@@ -50,6 +54,7 @@ pub struct ControlThread<M: ControlMachine> {
     task: ControlTask<M>,
     event_loop: EventLoop<ControlInput<M>>,
     links: Links,
+    backlog: Backlog<Peer, (LinkId, Serial)>,
     encoder: FrameEncoder,
     /// Who waits for the outcome of each submitted event.
     submitted: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
@@ -72,6 +77,7 @@ impl<M: ControlMachine> ControlThread<M> {
             task,
             event_loop,
             links,
+            backlog: Backlog::new(),
             encoder: FrameEncoder::default(),
             submitted: BTreeMap::new(),
             quorum_status: Vec::new(),
@@ -91,12 +97,33 @@ impl<M: ControlMachine> ControlThread<M> {
                 return Ok(stop);
             }
             self.plane.views.free_retired();
-            let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
+            let deadline = if self.backlog.is_empty() { self.task.deadline() } else { Time::ZERO };
+            let (now, inputs) = self.event_loop.wait(&mut self.links, deadline)?;
             for input in inputs {
                 self.handle_input(now, input);
             }
             while let Some(event) = self.links.poll() {
-                self.handle_link_event(now, event);
+                match event {
+                    LinkEvent::Request { link, from: from @ Peer::Gateway(_), serial, frame }
+                        if !self.backlog.is_empty() || self.plane.clock.now() - now > GATEWAYS_TURN =>
+                    {
+                        self.backlog.push(from, (link, serial), frame);
+                    }
+                    event => self.handle_link_event(now, event),
+                }
+            }
+            self.work_off_backlog();
+        }
+    }
+
+    fn work_off_backlog(&mut self) {
+        let now = self.plane.clock.now();
+        while self.plane.clock.now() - now < GATEWAYS_TURN
+            && let Some((from, (link, serial), frame)) = self.backlog.pop()
+        {
+            // The link may have been closed because its credential was revoked.
+            if self.links.is_open(link) {
+                self.handle_link_event(now, LinkEvent::Request { link, from, serial, frame });
             }
         }
     }

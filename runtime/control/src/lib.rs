@@ -7,6 +7,7 @@
 //! A program that only wants disks calls [`connect`]. The daemon builds a [`ControlPlane`] around Raft instead, and
 //! supplies a [`NodeDriver`]. Nothing here changes process-wide state, or ends the process.
 
+mod backlog;
 mod connection;
 mod control;
 mod liveness;
