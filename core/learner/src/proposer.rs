@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Event, Outcome, Proposal, ProposalId, Session, State};
+use paddock_membership::{Event, Outcome, OwnerEvent, Proposal, ProposalId, Session, State};
 use paddock_types::Time;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -22,6 +22,12 @@ const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
 /// A retry repeats this many overdue proposals, and one more for each that the log has shown since the last retry. When
 /// all gateways close their disks at once, the voters would otherwise spend their time on repeats of what waits there.
 const REPEATS_PER_RETRY: usize = 64;
+/// All processes together send about this many [opens and closes](opens_or_closes) ahead, which the leader's queue has room
+/// for. When every guest boots at once, the rest wait at their hosts, where they cost the voters nothing.
+const OPENS_IN_FLIGHT_IN_ALL: usize = 16_384;
+const MIN_OPENS_IN_FLIGHT: usize = 8;
+/// A retry repeats this fraction of a process's share of those.
+const OPENS_PER_REPEAT: usize = 4;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -33,6 +39,8 @@ pub(crate) struct Proposer {
     /// The checksums of the events in `unsent` and `sent`.
     open: BTreeSet<u128>,
     max_in_flight: usize,
+    /// This process's part of [`OPENS_IN_FLIGHT_IN_ALL`]. While the log is prompt, each outcome adds a place.
+    share: usize,
     retry_timeout: Duration,
     retry_at: Time,
     retries: usize,
@@ -57,12 +65,17 @@ impl Proposer {
             sent,
             open,
             max_in_flight: MAX_IN_FLIGHT,
+            share: OPENS_IN_FLIGHT_IN_ALL,
             retry_timeout: MIN_RETRY_TIMEOUT,
             retry_at: Time::NEVER,
             retries: 0,
             cut_short_at: None,
             ordered_since_retry: 0,
         }
+    }
+
+    pub(crate) fn share_with(&mut self, processes: usize) {
+        self.share = (OPENS_IN_FLIGHT_IN_ALL / processes.max(1)).max(MIN_OPENS_IN_FLIGHT);
     }
 
     pub(crate) fn propose(&mut self, proposal: Proposal) {
@@ -99,7 +112,10 @@ impl Proposer {
         }
         if self.sent.is_empty() {
             (self.retry_at, self.retries) = (Time::NEVER, 0);
-            (self.cut_short_at, self.ordered_since_retry) = (None, 0);
+            self.cut_short_at = None;
+            if self.unsent.is_empty() {
+                self.ordered_since_retry = 0;
+            }
         }
         was_open
     }
@@ -160,11 +176,13 @@ impl Proposer {
         if now >= self.retry_at {
             let mut overdue =
                 Vec::from_iter(self.sent.iter_mut().filter(|(_, (at, _))| now - *at >= self.retry_timeout));
-            let most = REPEATS_PER_RETRY + std::mem::take(&mut self.ordered_since_retry);
-            self.cut_short_at = (overdue.len() > most).then_some(now);
+            let (count, earned) = (overdue.len(), std::mem::take(&mut self.ordered_since_retry));
             // Those that the leader holds back must not take every turn.
             overdue.sort_by_key(|(_, (at, _))| *at);
-            overdue.truncate(most);
+            let mut turns_of_opens = 0..self.share / OPENS_PER_REPEAT + earned;
+            overdue.retain(|(_, (_, event))| !opens_or_closes(event) || turns_of_opens.next().is_some());
+            overdue.truncate(REPEATS_PER_RETRY + earned);
+            self.cut_short_at = (overdue.len() < count).then_some(now);
             overdue.sort_by_key(|&(&id, _)| id);
             for (&id, (at, event)) in overdue {
                 *at = now;
@@ -202,8 +220,8 @@ impl Proposer {
         self.retry_at = since.map_or(Time::NEVER, |since| since + self.retry_timeout);
     }
 
-    /// Takes the oldest of the unsent proposals that there is room for in flight. The others overtake those that may be
-    /// held back, as they would at the leader.
+    /// Takes the oldest of the unsent proposals that there is room for in flight. The others overtake opens, closes
+    /// and those that may be held back, as they would at the leader.
     fn take_sendable(&mut self) -> Vec<Proposal> {
         let mut taken = Vec::new();
         if self.unsent.is_empty() {
@@ -211,9 +229,15 @@ impl Proposer {
         }
         let mut held_back = self.sent.values().filter(|(_, event)| may_be_held_back(event)).count();
         let (mut others, mut next) = (self.sent.len() - held_back, 0);
+        let opens = self.sent.values().filter(|(_, event)| opens_or_closes(event)).count();
+        let mut places_of_opens = opens..self.share + self.ordered_since_retry;
         while held_back + others < MAX_IN_FLIGHT
             && let Some(proposal) = self.unsent.get(next)
         {
+            if opens_or_closes(&proposal.event) && places_of_opens.next().is_none() {
+                next += 1;
+                continue;
+            }
             match may_be_held_back(&proposal.event) {
                 true if held_back < MAX_HELD_BACK => held_back += 1,
                 true => {
@@ -241,6 +265,16 @@ impl Proposer {
 /// not wait behind those, and nor must the barrier that lets this node vote.
 fn may_be_held_back(event: &Event) -> bool {
     event.is_recovery() || event.creates_a_disk()
+}
+
+/// Whether each disk makes such an event as its guest starts or stops. There is no limit to how many guests do that at
+/// once, so these are paced, and all others go ahead.
+pub fn opens_or_closes(event: &Event) -> bool {
+    match event {
+        Event::Owner(event) => matches!(**event, OwnerEvent::Report(_)),
+        Event::Attach { .. } | Event::Detach { .. } | Event::MarkedClean { .. } => true,
+        _ => false,
+    }
 }
 
 pub fn checksum(event: &Event) -> u128 {

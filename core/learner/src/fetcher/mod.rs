@@ -35,6 +35,13 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_millis(800);
 const SEARCH_WIDTH: usize = 2;
 /// How long a node is given to add a subject to a gateway's excerpt, before the next is asked.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
+/// When no guest's I/O waits, a node is given this long for each process. A busy voter is late for all of its subscribers
+/// at once. If those then asked the other voters, each voter would do the work of all, and none would catch up.
+const LEISURE_PER_PROCESS: Duration = Duration::from_micros(500);
+/// Well within a lease, which is not renewed while the process lags.
+const MAX_LEISURE: Duration = Duration::from_secs(1);
+/// How long the voters are asked for entries that another node has trimmed, before that one's snapshot is downloaded.
+const PATIENCE_BEFORE_DOWNLOAD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Fetcher {
     me: Option<NodeId>,
@@ -45,9 +52,13 @@ pub(crate) struct Fetcher {
     pub(crate) patience: Duration,
     /// How long it first waits for the source's push, if that takes far less work than another node's answer.
     pub(crate) head_start: Duration,
+    /// See [`LEISURE_PER_PROCESS`]. Zero in a cluster so small that the usual timeouts are longer.
+    leisure: Duration,
     lookup: Option<UrgentFetch>,
     backlog: BacklogPull,
     download: Option<Download>,
+    /// What was installed when [`Self::tries_voters`] last began, and when it gives up.
+    voters_tried: Option<(Position, Time)>,
     search_at: Time,
     search_interval: Duration,
     /// Where in the lists of members and contacts the next round of the search begins.
@@ -72,13 +83,20 @@ impl Fetcher {
             urgent: None,
             patience: Duration::ZERO,
             head_start: Duration::ZERO,
+            leisure: Duration::ZERO,
             lookup: None,
             backlog: BacklogPull::default(),
             download: None,
+            voters_tried: None,
             search_at: now,
             search_interval: MIN_SEARCH_INTERVAL,
             searches: spread,
         }
+    }
+
+    pub(crate) fn share_with(&mut self, processes: usize) {
+        let leisure = LEISURE_PER_PROCESS * u32::try_from(processes).unwrap_or(u32::MAX);
+        self.leisure = if leisure > LOOKUP_PATIENCE { leisure.min(MAX_LEISURE) } else { Duration::ZERO };
     }
 
     /// The other voters, beginning with the subscription and going round for ever.
@@ -112,8 +130,8 @@ impl Fetcher {
     /// time to.
     pub(crate) fn lags(&mut self, now: Time, installed: Position, wanted: Position, hint: NodeId) {
         if wanted > installed && self.urgent.is_none() {
-            self.urgent =
-                Some(UrgentFetch::new(now, wanted, Some(hint)).with_patience(self.patience).postponed());
+            let fetch = UrgentFetch::new(now, wanted, Some(hint)).with_patience(self.patience);
+            self.urgent = Some(fetch.with_leisure(self.leisure).postponed());
         }
     }
 
@@ -140,13 +158,13 @@ impl Fetcher {
     /// given no more time, or a stream of new ones would keep the lookup at a node that hangs.
     pub(crate) fn look_up(&mut self, now: Time, state: &State) {
         if self.lookup.is_none() {
-            self.lookup = Some(lookup_at(now, self.voter(state, 0)));
+            self.lookup = Some(self.lookup_at(now, self.voter(state, 0)));
         }
     }
 
     /// The node has supplied some subjects, and is asked at once for those that were added meanwhile.
     pub(crate) fn continue_lookup(&mut self, now: Time, node: NodeId) {
-        self.lookup = Some(lookup_at(now, Some(node)));
+        self.lookup = Some(self.lookup_at(now, Some(node)));
     }
 
     pub(crate) fn end_lookup(&mut self) {
@@ -168,6 +186,21 @@ impl Fetcher {
             self.backlog.offered(now, from);
             self.lags(now, installed, head, from);
         }
+    }
+
+    /// A node that is no voter lacks the next entries. Returns false once the voters have been asked for them in vain.
+    pub(crate) fn tries_voters(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        head: Position,
+        installed: Position,
+    ) -> bool {
+        self.voters_tried.take_if(|&mut (position, _)| position != installed);
+        let &mut (_, until) = self.voters_tried.get_or_insert((installed, now + PATIENCE_BEFORE_DOWNLOAD));
+        self.backlog.end(from);
+        self.behind(now, installed, head, None);
+        now < until
     }
 
     pub(crate) fn compacted_received(
@@ -280,10 +313,12 @@ impl Fetcher {
         }
         self.searches += SEARCH_WIDTH;
     }
-}
 
-fn lookup_at(now: Time, first: Option<NodeId>) -> UrgentFetch {
-    UrgentFetch::new(now, Position(u64::MAX), first).with_patience(LOOKUP_PATIENCE)
+    fn lookup_at(&self, now: Time, first: Option<NodeId>) -> UrgentFetch {
+        UrgentFetch::new(now, Position(u64::MAX), first)
+            .with_patience(LOOKUP_PATIENCE)
+            .with_leisure(self.leisure)
+    }
 }
 
 fn powers_of_two(up_to: usize) -> Vec<usize> {

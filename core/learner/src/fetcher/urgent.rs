@@ -32,6 +32,8 @@ pub(super) struct UrgentFetch {
     attempts: usize,
     /// The least time for each attempt.
     patience: Duration,
+    /// The same without an upper limit, if no I/O waits. Such a fetch gives way to any other.
+    leisure: Duration,
     restartable_at: Time,
     due: Time,
 }
@@ -44,6 +46,7 @@ impl UrgentFetch {
             began: now,
             attempts: 0,
             patience: MIN_TIMEOUT,
+            leisure: Duration::ZERO,
             restartable_at: now + MIN_TIMEOUT * MIN_TIMEOUTS,
             due: now,
         }
@@ -54,8 +57,12 @@ impl UrgentFetch {
         Self { patience: self.patience.max(patience).min(MAX_TIMEOUT), ..self }
     }
 
+    pub(super) fn with_leisure(self, leisure: Duration) -> Self {
+        Self { leisure, ..self }
+    }
+
     pub(super) fn postponed(self) -> Self {
-        Self { due: self.due + POSTPONEMENT, ..self }
+        Self { due: self.due + POSTPONEMENT.max(self.leisure), ..self }
     }
 
     pub(super) fn not_before(self, time: Time) -> Self {
@@ -70,7 +77,7 @@ impl UrgentFetch {
     /// Whether a new fetch of `wanted` would add nothing to this one.
     pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
         let is_under_way = self.attempts > 0 || self.due <= now;
-        wanted <= self.wanted && is_under_way && now < self.restartable_at
+        wanted <= self.wanted && is_under_way && now < self.restartable_at && self.leisure.is_zero()
     }
 
     pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {
@@ -102,7 +109,7 @@ impl UrgentFetch {
         self.attempts += 1;
         let first = MIN_TIMEOUT.max(TIMEOUT_PER_MEMBER * state.paced_nodes());
         let doublings = (self.attempts + 1).saturating_sub(QUICK_ATTEMPTS).min(8);
-        self.due = now + MAX_TIMEOUT.min(first.max(self.patience) * (1 << doublings));
+        self.due = now + MAX_TIMEOUT.min(first.max(self.patience) * (1 << doublings)).max(self.leisure);
         self.restartable_at = self.began + first * MIN_TIMEOUTS;
         self.attempts == 2
     }
