@@ -33,6 +33,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
 | [Excerpts](excerpts.md) | How does a gateway hold only its own disks, and stay as safe as with all? |
 | [Excerpts at each epoch](excerpts-at-each-epoch.md) | How does a voter bring 125 gateways to a new epoch while their guests wait? |
+| [A boot storm](boot-storm.md) | Why did the log stop for good when a thousand hosts opened their disks at once? |
 | [A second look at excerpts](second-look-at-excerpts.md) | Where do excerpts, and other new rules, go wrong? |
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? *Superseded.* |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |

@@ -1,8 +1,10 @@
 //! When all guests of a large cluster start at once, the log gets slow. That must not make anybody ask more of the voters.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use paddock_consensus::{LivenessUpdate, Tuning};
+use paddock_known_issue::expect_failure;
 use paddock_learner::message::Request;
 use paddock_membership::{Event, GatewayProcess, Proposal, ProposalId, Session, Settings, Subject};
 use paddock_types::{DiskId, GatewayId, Generation, Peer};
@@ -72,8 +74,9 @@ fn the_leader_orders_opens_no_faster_than_the_nodes_can_be_told_and_other_events
             (host * 10..host * 10 + 10).map(|it| Proposal { id: ProposalId(it.into()), event: open(id, it) });
         let message = Request::Propose(opens.collect()).into();
         cluster.tell(leader, |process, now| process.control.receive(now, Peer::Gateway(id), message));
+        cluster.run_for(Duration::from_micros(100));
     }
-    cluster.run_for(millis(950));
+    cluster.run_for(millis(900));
     cluster.order(gateway, Event::Barrier, millis(20)).unwrap();
     let ordered = cluster.events_ordered() - before;
     assert!((2000..3000).contains(&ordered), "{ordered} events in a second");
@@ -91,6 +94,19 @@ fn a_gateway_whose_source_is_slow_has_no_other_voter_cut_its_excerpt() {
         cluster.wait(millis(500), "it is covered", covers);
     });
     assert_eq!(BTreeSet::from_iter(requests.iter().map(|(to, _)| to)).len(), 1);
+}
+
+#[test]
+fn a_gateway_that_awaits_an_epoch_from_slow_voters_has_at_most_two_cut_its_excerpt() {
+    let (mut cluster, gateway) = large_cluster();
+    let position = cluster.newest.position().next();
+    cluster.latency = 200_000..201_000;
+    let requests = cluster.requests_of(gateway, |cluster| {
+        cluster.tell(gateway, |process, now| process.control.behind(now, position, None));
+        cluster.run_for(millis(390));
+    });
+    let asked = BTreeSet::from_iter(requests.iter().map(|(to, _)| to)).len();
+    expect_failure("it asks all", || assert!(asked <= 2, "it asks all {asked} voters before one can answer"));
 }
 
 #[test]
