@@ -250,7 +250,7 @@ fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_
         status["voters"].as_array().unwrap().len() == 3
     };
     until("three nodes vote", has_three_voters);
-    until("the gateway listens", || root.join("h1/g1/nbd.sock").exists());
+    until("the gateway listens", || root.join("h1/g1n1/nbd.sock").exists());
     let mut watch = step(0, &format!("watch 127.255.{subnet}.200")).spawn().unwrap();
     for (host, line) in [
         (0, "admin wait"),

@@ -66,11 +66,14 @@ impl Run {
             let mut host = HostRecords { name, samples, guests, nodes: Vec::new() };
             for path in entries(logs).iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
                 let log = fs::read_to_string(path).map_err(cannot("read", path))?;
-                if host.stores() {
+                // One host may have both nodes and gateways.
+                if path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(super::NODE_PREFIX)) {
                     run.epochs.read_log(index, &log);
-                    host.nodes.push(log.lines().filter_map(milestone).collect());
                 } else {
                     run.epochs.read_gateway_log(index, &log);
+                }
+                if host.stores() {
+                    host.nodes.push(log.lines().filter_map(milestone).collect());
                 }
             }
             run.hosts.push(host);
