@@ -68,6 +68,8 @@ With eight nodes and 48 gateways of 200 open disks, a voter feeds only six, and 
 ## What went wrong
 
 - We first gave every process its own order of the voters. One test of forks and three stories then failed. One of those fences a gateway, and looks for its report 58 ms later, which works only if the gateway's source is not among the dead. Small clusters gain nothing from the order, so they keep the old one.
+  The order was not the cause in the test of forks, as far as we could repeat that. Of four variants, one failed a test: `a_founder_that_began_again_alone_stops_when_it_meets_the_cluster`, which has no gateway. It looks for the fork's report right after one other command, and the two race. With the old order the report is later in 41 of 100 seeds, and with that variant in 42. In all 200 runs the founder stopped, and the report came within three seconds.
+  With the order that ships forced on every gateway, the other tests of forks pass too, and so do 224 stories about gateways, voters, fences and forced quorums.
 - A new reader first began with a real debt. That outlasted its first excerpt, and changed the order of two pushes. [A story that passes only by its timing](bugs/two-stories-passed-by-their-timing.md) failed from be48126b to cf61a4a9. It passes again because the order is the old one, and its fault is as open as before.
 - We expected the look-ups of changed slots to be most of what remained. Sharing them gained little.
 

@@ -92,7 +92,8 @@ From every visited state, and from the end of every run, the model follows the g
 | --- | --- |
 | `--runs 15000`, and 52,500 further runs just before the last two changes of the rules | none |
 | `--protocol upgrade --runs 10000` | none |
-| `--acts 1`, and `--acts 3 --only demote,promote,pause`, before the last change | none |
+| `--acts 1`, before the last change | none |
+| `--acts 3 --only demote,promote,pause`, which visits 567,137 states, at 10dbeee2 | none |
 
 The first model was searched far deeper, with 4 million runs and every state of two acts. This one is slower, and was searched on a shared machine, so a rare breach may well remain.
 

@@ -160,3 +160,11 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A packet that outlasted a blackout](packet-outlasts-a-blackout.md)
 - [Two slow hosts followed the log by chance](slow-hosts-by-chance.md)
 - [Tests that changed when mirrors got records](mirrors-have-records.md)
+- [An admin at a retired address](admin-at-a-retired-address.md)
+- [A keeper without systemd](keeper-without-systemd.md)
+- [The catch-up of scattered writes](scattered-catch-up.md)
+- [A stand-in that owes an offer](stand-in-that-owes-an-offer.md)
+- [Zones of virtual machines](zones-of-virtual-machines.md)
+- [A clone during a night of snapshots](clone-during-a-night.md)
+- [A review of the tests that changed from 5afeaddb to 917b891c](review-after-5afeaddb.md)
+- [A benchmark's host with a node and a gateway](a-host-with-a-node-and-a-gateway.md)

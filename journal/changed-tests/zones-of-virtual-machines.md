@@ -8,3 +8,5 @@
 | `as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_its_own` | It demands a refusal where it demanded a warning. |
 | `as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own` | Its nodes now have addresses as containers do, since `join` would refuse them otherwise. |
 | The tests of the package | They name zones, since their hosts are containers. |
+
+The first two lost assertions on the way, as [a review](review-after-5afeaddb.md) found. The first has three nodes again, and demands that status does not say "three copies". The third now checks the names in `HOST_SPANS_ZONES`, and its end after `node zone`.

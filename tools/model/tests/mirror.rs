@@ -17,6 +17,16 @@ fn an_upgrade_breaks_no_promise_in_long_runs() {
 }
 
 #[test]
+fn the_search_of_an_upgrade_finds_flaws_too() {
+    for flaw in
+        [Flaw::OpensWithoutPermit, Flaw::SilentInSplit, Flaw::RejoinKeepsNothing, Flaw::DatesByArrival]
+    {
+        let found = Search::new(Protocol::Upgrade, Some(flaw)).draw(0..SEEDS).next();
+        assert!(found.is_some(), "{flaw:?} does no harm");
+    }
+}
+
+#[test]
 fn no_single_act_breaks_a_promise_whatever_the_runners_see() {
     let states = Search::new(Protocol::Present, None).visit_all(1).unwrap();
     assert!(states > 1000, "the model reaches only {states} states");

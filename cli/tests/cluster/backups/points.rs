@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use paddock_known_issue::expect_failure;
 use serde::Deserialize;
 
 use super::settings::{found_shop, opens_at};
@@ -188,6 +189,23 @@ fn damage_to_any_object_is_named_and_gives_neither_a_disk_nor_an_earlier_point()
     rig.run("backup verify");
     assert!(points(&rig, "vm").iter().all(|it| it.condition == "stored"));
     assert!(restored(&rig, "vm") == guest.image);
+}
+
+#[test]
+fn a_point_is_restored_although_two_objects_that_share_a_parity_are_lost() {
+    let rig = small_cluster(1);
+    let mut guest = Guest::new(&rig, 12 * MIB);
+    init(&rig);
+    guest.write(0, 5 * MIB);
+    now(&guest);
+    let [first, second] = objects(&rig, "_data").try_into().unwrap();
+    fs::remove_file(&first).unwrap();
+    assert!(restored(&rig, "vm") == guest.image);
+
+    fs::write(first, "").unwrap();
+    fs::remove_file(second).unwrap();
+
+    expect_failure("backup_damaged", || assert!(restored(&rig, "vm --json") == guest.image));
 }
 
 #[test]

@@ -151,7 +151,16 @@ fn as_root_the_nodes_of_one_host_share_a_zone_although_each_has_an_address_of_it
 #[test]
 fn as_root_status_names_nodes_of_one_host_that_each_see_a_boot_id_of_their_own() {
     let site = three_zones_on_one_host([0; 3]);
-    until("status names the host's nodes", || has_host_that_spans_zones(&site));
+    until("status names the host's nodes", || {
+        site.status()
+            .exceptions
+            .iter()
+            .any(|it| it.code == "HOST_SPANS_ZONES" && it.names == ["n1", "n2", "n3"])
+    });
+    for node in ["n2", "n3"] {
+        site.run(&format!("node zone {node} n1"));
+    }
+    assert!(site.status().exceptions.iter().all(|it| it.code != "HOST_SPANS_ZONES"));
 }
 
 fn three_zones_on_one_host(added_uptimes: [u32; 3]) -> Site {
@@ -169,10 +178,6 @@ fn grow_to_three_zones(mut site: Site, added_uptimes: [u32; 3]) -> Site {
     until("all are up", || site.status().nodes.up == 3);
     site.run("wait --timeout 120s");
     site
-}
-
-fn has_host_that_spans_zones(site: &Site) -> bool {
-    site.status().exceptions.iter().any(|it| it.code == "HOST_SPANS_ZONES")
 }
 
 fn enter_a_network_of_three_addresses() {

@@ -22,15 +22,18 @@ fn as_root_a_virtual_machine_must_name_its_zone_and_status_names_one_that_an_ear
     config.save(&file).unwrap();
     site.launch_in_boot("n1", "n1", 0);
 
-    let join = format!("join node {}", node_arguments("n2", address(2)));
-    let said = site.refusal(&site.run("token create"), &join);
-    assert!(said.contains("needs a zone"), "{said}");
-    let advice = &said.trim_end()[said.find("--zone").unwrap()..];
-    site.run(&format!("{join} {advice}"));
-    site.launch_in_boot("n2", "n2", 2);
+    for (name, number) in [("n2", 2), ("n3", 3)] {
+        let join = format!("join node {}", node_arguments(name, address(number)));
+        let said = site.refusal(&site.run("token create"), &join);
+        assert!(said.contains("needs a zone"), "{said}");
+        let advice = &said.trim_end()[said.find("--zone").unwrap()..];
+        site.run(&format!("{join} {}", advice.replace("ZONE", name)));
+        site.launch_in_boot(name, name, number.into());
+    }
 
-    until("status names both", || named(&site.status(), "REVERTS_UNGUARDED") == ["n1", "n2"]);
+    until("status names them all", || named(&site.status(), "REVERTS_UNGUARDED") == ["n1", "n2", "n3"]);
     assert_eq!(named(&site.status(), "ZONES_ASSUMED"), ["n1"]);
+    assert!(!site.status().verdict.contains("three copies"));
     site.run("node zone n1 hypervisor-1");
     assert!(named(&site.status(), "ZONES_ASSUMED").is_empty());
 }

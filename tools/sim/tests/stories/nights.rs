@@ -1,5 +1,7 @@
 //! A night of snapshots brings more reconciliations than the nodes can run at once. Nobody waits for all of them.
 
+use std::time::Duration;
+
 use paddock_membership::{Command, Label, Labels, NewToken, Role};
 use paddock_sim::story::{Block, Cluster, Sim, Traffic};
 
@@ -59,6 +61,41 @@ fn read_a_clone(cluster: &mut Cluster, block: Block) {
 #[test]
 fn a_guest_on_a_new_clone_does_not_wait_for_the_snapshots_of_all_other_disks() {
     during_a_night(read_a_clone);
+}
+
+/// With the default tuning, how many of a night's snapshots end before the first read of a clone of an open disk, how many
+/// were left, and how long the read takes.
+fn first_read_of_a_clone(disks: usize) -> (usize, usize, Duration) {
+    let (mut cluster, _, block) = monday(Sim::new().nodes(3));
+    let others = idle_disks(&mut cluster, disks);
+    let groups = others.iter().map(|it| vec![it.disk]).collect();
+    let backlog = |cluster: &Cluster| {
+        others.iter().filter(|&&it| cluster.disk(it).history.needs_background_job()).count()
+    };
+    cluster.command(Command::SnapshotDisks { groups, name: "night".into(), retention: None });
+    cluster.wait_until(|cluster| backlog(cluster) > 0);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "image".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).history.snapshot_named("image").is_some());
+    let clone = cluster.clone_disk(block, "image", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    let (before, began) = (backlog(&cluster), cluster.age());
+    assert!(before > disks * 3 / 4, "only {before} snapshots are left");
+
+    assert_eq!(cluster.read(guest, clone), "monday");
+
+    (before - backlog(&cluster), before, cluster.age() - began)
+}
+
+/// The night goes on beside the read, and a small one is half over by the reader's next try.
+#[test]
+fn with_the_default_tuning_a_guest_on_a_new_clone_of_an_open_disk_does_not_wait_for_the_night() {
+    let [small, large] = [200, 1000].map(first_read_of_a_clone);
+
+    let (overtakers, before, _) = large;
+    assert!(overtakers < before / 4, "{overtakers} of {before} snapshots went before the read");
+    for (_, before, waited) in [small, large] {
+        assert!(waited < Duration::from_millis(150), "the read took {waited:?} beside {before} snapshots");
+    }
 }
 
 #[test]

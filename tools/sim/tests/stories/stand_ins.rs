@@ -267,11 +267,10 @@ fn a_write_that_the_home_drive_misses_after_its_first_pass_reaches_it_before_the
     assert_eq!(wave.cluster.copy_on(home, block), Some("tuesday"));
 }
 
-/// From format 5, a drive that left as a stand-in is not appointed again while it has that copy.
-#[test]
-fn the_orphan_write_of_an_earlier_stand_in_does_not_come_back_when_it_stands_in_again() {
-    let mut wave = Wave::of(Sim::new().nodes(4).zones(4).in_format_4());
-    let Wave { guest, block, home, others: [second, _], .. } = wave;
+/// A stand-in leaves with an orphan write, and returns after the wave. Returns it, the disk's new guest, and the offer of
+/// its old copy, which is held up.
+fn return_with_an_orphan_write(wave: &mut Wave) -> (HostId, Guest, Interception) {
+    let Wave { guest, block, home, .. } = *wave;
     let stand_in = wave.begin();
     let offer = wave.cluster.intercept(Traffic::Resyncs, &[stand_in], &wave.cluster.nodes());
     orphan_tuesday(&mut wave.cluster, guest, block, &[stand_in]);
@@ -284,9 +283,33 @@ fn the_orphan_write_of_an_earlier_stand_in_does_not_come_back_when_it_stands_in_
     wave.cluster.start(stand_in);
     wave.cluster.wait_until(|cluster| cluster.member(stand_in).state == MemberState::Up);
     assert_eq!(wave.cluster.copy_on(stand_in, block), Some("tuesday"));
+    (stand_in, new, offer)
+}
+
+#[test]
+fn the_orphan_write_of_an_earlier_stand_in_does_not_come_back_when_it_stands_in_again() {
+    let mut wave = Wave::of(Sim::new().nodes(4).zones(4).in_format_4());
+    let Wave { block, others: [second, _], .. } = wave;
+    let (stand_in, new, offer) = return_with_an_orphan_write(&mut wave);
 
     assert_eq!(wave.begin(), stand_in);
     wave.cluster.lose(offer);
+    assert_eq!(wave.cluster.read_from(&[stand_in, second], new, block), "monday");
+}
+
+#[test]
+fn from_format_5_an_earlier_stand_in_with_an_orphan_write_stands_in_again_only_once_it_has_offered_that() {
+    let mut wave = Wave::among(4);
+    let Wave { block, others: [second, _], .. } = wave;
+    let (stand_in, new, offer) = return_with_an_orphan_write(&mut wave);
+
+    wave.reserve();
+    let is_appointed = |cluster: &Cluster| cluster.slot(block).stand_in().is_some();
+    assert!(!wave.cluster.comes_within(wave.cluster.lease(), is_appointed));
+    assert_eq!(wave.cluster.read(new, block), "monday");
+
+    wave.cluster.lose(offer);
+    assert_eq!(wave.await_stand_in(), stand_in);
     assert_eq!(wave.cluster.read_from(&[stand_in, second], new, block), "monday");
 }
 
