@@ -168,3 +168,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A clone during a night of snapshots](clone-during-a-night.md)
 - [A review of the tests that changed from 5afeaddb to 917b891c](review-after-5afeaddb.md)
 - [A benchmark's host with a node and a gateway](a-host-with-a-node-and-a-gateway.md)
+- [A head start for excerpts](excerpts-head-start.md)
