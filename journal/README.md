@@ -52,6 +52,7 @@ The code, these entries and the reviews that they mention are the work of langua
 | [Marks](marks.md) | What becomes of a block with no good copy, and of the data before it? |
 | [One check](one-check.md) | How are a crashed disk and a new snapshot settled, also while a replica is away? |
 | [Floors](floors.md) | How does a gateway keep from reading less than it has written? |
+| [A drive's longest turns](a-drive-s-longest-turns.md) | What keeps a drive with 260,000 slots answering while another node stops or rejoins? |
 | [Many open disks](many-open-disks.md) | What keeps the turns of drives and gateways short after a rejoin, and when thousands of disks close? |
 | [Vouching](vouching.md) | Who can verify a drive that no other drive can? |
 | [Tags](tags.md) | How does a version name its data, so that replicas agree without comparing it? |

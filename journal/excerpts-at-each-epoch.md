@@ -78,5 +78,5 @@ With eight nodes and 48 gateways of 200 open disks, a voter feeds only six, and 
 - **A wave's epoch misses the 20 ms.** A voter still copies, hashes and compares all 9.6 MB of its gateways' bundles. In a profile, walking them, `memmove`, SHA-256, `memcmp` and the allocator each had a similar share. Bundles that are named by a sum of their parts' hashes would need no bytes at the feeder. Cutting a rehearsed epoch before its commit would take the work out of the stall. Neither was tried.
 - **A first excerpt takes 5.5 ms,** mostly for look-ups in the state's trees. A dead voter's gateways cost each other voter about 100 ms, behind its own gateways' epochs. A host with those large disks needs 125 ms at its new source.
 - **A gateway takes 1.5 to 4.5 µs for each changed slot** of a very large excerpt, since it keeps the nodes' indexes of stand-ins. By reading, an unproven rejoin still has a worker visit all slots of its open disks.
-- **Three drives with 250,000 slots each stall all guests for 0.4 to 0.8 s,** whatever the excerpts have. Over half of the samples were in the drives' threads.
+- **Three drives with 250,000 slots each stall all guests for 0.4 to 0.8 s,** whatever the excerpts have. Over half of the samples were in the drives' threads. [Their turns are now shorter](a-drive-s-longest-turns.md).
 - A part of over 256 KiB is still encoded again whole.

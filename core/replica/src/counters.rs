@@ -15,6 +15,10 @@ pub struct Counters {
     pub held_request_tries: u64,
     /// How many slots the drive has looked at for its rejoins and for lost hints.
     pub reviewed_slots: u64,
+    /// The same, for the levellings of an epoch.
+    pub reviewed_levellings: u64,
+    /// How often a background task has had its turn, and was obsolete or had no source.
+    pub fruitless_turns: u64,
     /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,
@@ -39,6 +43,8 @@ impl std::ops::AddAssign for Counters {
             resync_task_steps,
             held_request_tries,
             reviewed_slots,
+            reviewed_levellings,
+            fruitless_turns,
             damaged_blocks,
             scrubbed_bytes,
         } = other;
@@ -52,6 +58,8 @@ impl std::ops::AddAssign for Counters {
         self.resync_task_steps += resync_task_steps;
         self.held_request_tries += held_request_tries;
         self.reviewed_slots += reviewed_slots;
+        self.reviewed_levellings += reviewed_levellings;
+        self.fruitless_turns += fruitless_turns;
         self.damaged_blocks += damaged_blocks;
         self.scrubbed_bytes += scrubbed_bytes;
     }

@@ -30,10 +30,11 @@ pub(crate) struct Reliance {
 impl Reliance {
     /// Call this for each view that begins an epoch. The fill's sources have all seen it open, or have rejoined since.
     pub(crate) fn note_handovers(&mut self, me: DriveId, earlier: &State, state: &State) {
-        for (id, moving) in earlier.moves_of(me) {
-            let is_holder = |drive| state.is_holder(drive, id);
+        for (id, _) in earlier.moves_of(me).filter(|(_, moving)| moving.incoming().is_some()) {
+            let now = state.slot(id);
+            let is_holder = |drive| now.is_some_and(|slot| slot.is_holder(drive));
             let has_left = |slot: Slot| !slot.holders().all(is_holder);
-            if is_holder(me) && moving.incoming().is_some() && earlier.slot(id).is_some_and(has_left) {
+            if is_holder(me) && earlier.slot(id).is_some_and(has_left) {
                 self.handovers.insert(id, state.position());
             }
         }

@@ -18,6 +18,10 @@ pub(super) struct Ledger {
     unreported: BTreeMap<SlotId, Epoch>,
     /// The reports that name the others.
     open: Vec<OpenReport>,
+    /// The slot with which the review goes on.
+    next: Option<SlotId>,
+    /// A view has come that no review has begun with.
+    is_stale: bool,
 }
 
 /// A report that has been proposed, without the slots that need it no longer.
@@ -46,10 +50,34 @@ impl Ledger {
         !self.open.is_empty()
     }
 
-    /// Forgets every resync that is not `awaited`.
-    pub(super) fn retain(&mut self, awaited: impl Fn(SlotId, Epoch) -> bool) {
-        self.unconfirmed.retain(|&slot, &mut epoch| awaited(slot, epoch));
-        self.unreported.retain(|slot, _| self.unconfirmed.contains_key(slot));
+    /// Call this for each view, and then [`Self::review`] for as long as [`Self::needs_review`].
+    pub(super) fn note_view(&mut self) {
+        self.is_stale = !self.unconfirmed.is_empty();
+    }
+
+    pub(super) fn needs_review(&self) -> bool {
+        self.is_stale || self.next.is_some()
+    }
+
+    /// Looks at the next `slice` resyncs, and forgets those that are not `awaited`. One that is forgotten late may be reported
+    /// once more, which has no effect.
+    pub(super) fn review(&mut self, slice: usize, awaited: impl Fn(SlotId, Epoch) -> bool) {
+        let Some(first) = self.next.or_else(|| mem::take(&mut self.is_stale).then_some(SlotId(0))) else {
+            return;
+        };
+        let mut rest = self.unconfirmed.range(first..).map(|(&slot, &epoch)| (slot, epoch));
+        let over = Vec::from_iter(rest.by_ref().take(slice).filter(|&(slot, epoch)| !awaited(slot, epoch)));
+        self.next = rest.next().map(|(slot, _)| slot);
+        for (slot, _) in over {
+            self.unconfirmed.remove(&slot);
+            self.unreported.remove(&slot);
+        }
+        if self.next.is_none() {
+            self.prune_reports();
+        }
+    }
+
+    fn prune_reports(&mut self) {
         self.open.retain_mut(|report| {
             report.moves.retain(|(slot, epoch)| self.unconfirmed.get(slot) == Some(epoch));
             !report.moves.is_empty()
@@ -81,7 +109,8 @@ mod tests {
         assert_eq!(second.moves, [(SlotId(2), Epoch(1))]);
         assert_eq!(ledger.due(true, at(7)), [first, second.clone()]);
 
-        ledger.retain(|slot, _| slot != SlotId(1));
+        ledger.note_view();
+        ledger.review(2, |slot, _| slot != SlotId(1));
         assert_eq!(ledger.due(true, at(8)), [second]);
     }
 
@@ -91,7 +120,27 @@ mod tests {
         ledger.add(SlotId(1), Epoch(1));
         ledger.due(false, Watermark::default());
         ledger.add(SlotId(1), Epoch(2));
-        ledger.retain(|_, epoch| epoch == Epoch(2));
+        ledger.note_view();
+        ledger.review(2, |_, epoch| epoch == Epoch(2));
         assert!(!ledger.has_open_report() && ledger.has_unreported());
+    }
+
+    #[test]
+    fn a_review_takes_one_slice_at_a_time_and_misses_no_view_that_comes_meanwhile() {
+        for count in [20, 200] {
+            let mut ledger = Ledger::default();
+            (0..count).for_each(|slot| ledger.add(SlotId(slot), Epoch(1)));
+            ledger.due(false, Watermark::default());
+            ledger.note_view();
+            ledger.review(8, |_, _| true);
+
+            ledger.note_view();
+            while ledger.needs_review() {
+                let before = ledger.unconfirmed.len();
+                ledger.review(8, |_, _| false);
+                assert!(before - ledger.unconfirmed.len() <= 8);
+            }
+            assert!(ledger.unconfirmed.is_empty() && !ledger.has_open_report());
+        }
     }
 }

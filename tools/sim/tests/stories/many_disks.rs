@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, seven_nodes};
@@ -116,10 +116,15 @@ fn a_guest_does_not_wait_for_the_floor_checks_of_other_disks_after_a_rejoin() {
 
 /// Runs for a few leases. Returns how many slots the node has looked at, in all and at most in one turn.
 fn reviewed_slots(cluster: &mut Cluster, node: HostId) -> (u64, u64) {
-    let first = cluster.counters(node).reviewed_slots;
+    work(cluster, |cluster| cluster.counters(node).reviewed_slots)
+}
+
+/// The same for any counter.
+fn work(cluster: &mut Cluster, counter: impl Fn(&Cluster) -> u64) -> (u64, u64) {
+    let first = counter(cluster);
     let (mut last, mut most) = (first, 0);
     cluster.comes_within(cluster.lease() * 3, |cluster| {
-        let count = cluster.counters(node).reviewed_slots;
+        let count = counter(cluster);
         (most, last) = (most.max(count - last), count);
         false
     });
@@ -147,6 +152,46 @@ fn a_drive_that_has_rejoined_serves_requests_while_it_goes_through_its_slots() {
         let (all, most) = reviewed_slots(&mut cluster, node);
         let own = u64::from(cluster.state().slot_count(cluster.drive(node)));
         assert!(all >= own && most <= SLICE as u64, "{most} of {all} slots in one turn");
+        cluster.settle();
+    }
+}
+
+/// Three nodes with idle disks, of which the second has just stopped. Returns the first two.
+fn after_a_stop(disks: usize) -> (Cluster, [HostId; 2]) {
+    let mut cluster = Sim::new().nodes(3).tune(|it| it.replica.slots_per_slice = SLICE).start();
+    for disk in 0..disks {
+        cluster.create_disk_of(&format!("vm-{disk}"), OBJECTS * OBJECT_BYTES);
+    }
+    let [node, stopped, _] = cluster.nodes()[..] else { unreachable!() };
+    cluster.stop(stopped, Ending::Goodbye);
+    (cluster, [node, stopped])
+}
+
+#[test]
+fn a_drive_serves_requests_while_it_takes_up_the_levellings_of_a_departure() {
+    for disks in [10, 100] {
+        let (mut cluster, [node, _]) = after_a_stop(disks);
+
+        let (all, most) = work(&mut cluster, |cluster| cluster.counters(node).reviewed_levellings);
+        let own = u64::from(cluster.state().slot_count(cluster.drive(node)));
+        assert!(all >= own && most <= SLICE as u64, "{most} of {all} slots in one turn");
+        cluster.wait_until(|cluster| cluster.state().moves().next().is_none());
+    }
+}
+
+#[test]
+fn a_drive_serves_requests_while_it_drops_the_levellings_that_a_rejoin_has_called_off() {
+    for disks in [10, 100] {
+        let (mut cluster, [node, stopped]) = after_a_stop(disks);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        let own = u64::from(cluster.state().slot_count(cluster.drive(node)));
+        cluster.wait_until(|cluster| cluster.counters(node).reviewed_levellings >= own);
+        cluster.start(stopped);
+
+        let (all, most) = work(&mut cluster, |cluster| cluster.counters(node).fruitless_turns);
+        // The tasks that were running end at once too.
+        assert!(all >= own / 2 && most <= 100, "{most} of {all} tasks in one turn");
+        cluster.lose(resyncs);
         cluster.settle();
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct Scheduler {
     unpark_at: Option<Time>,
     /// Until then, the parked tasks of whole slots are not woken.
     rest_until: Time,
+    /// No bulk task has its turn before this. See [`Self::count_fruitless`].
+    next_slice_at: Time,
     /// The scope for which anti-entropy last began a walk.
     anti_entropy_cursor: Option<Scope>,
     sources: Sources,
@@ -329,7 +331,8 @@ impl Scheduler {
             hearings.map(move |(_, it)| self.pacer.ready_at(cx, priority, &it.query, under_way))
         });
         let is_queued = self.queued.values().any(|scopes| !scopes.is_empty());
-        let start = Some(self.starts.next_at()).filter(|&at| is_queued && cx.now < at);
+        let start =
+            Some(self.starts.next_at().max(self.next_slice_at)).filter(|&at| is_queued && cx.now < at);
         paced
             .chain(start)
             .chain(self.unpark_at)
@@ -366,7 +369,7 @@ impl Scheduler {
         let may_start = |queue: &Queue, line: &Line| {
             has_capacity(queue.priority)
                 && (!line.is_background_next() || has_background_place(line))
-                && (!queue.is_bulk || self.starts.may_begin(cx))
+                && (!queue.is_bulk || (self.next_slice_at <= cx.now && self.starts.may_begin(cx)))
         };
         let (&queue, _) =
             self.queued.iter().find(|(queue, line)| !line.is_empty() && may_start(queue, line))?;
@@ -393,10 +396,14 @@ impl Scheduler {
     fn advance(&mut self, cx: &mut Context<impl BlockStore>, scope: Scope) {
         let Some(task) = self.tasks.get(&scope) else { return };
         let goal = task.goal;
-        let Some(slot) = goal.slot(cx) else { return self.end(cx, scope, Outcome::Obsolete) };
+        let Some(slot) = goal.slot(cx) else {
+            self.count_fruitless(cx, goal);
+            return self.end(cx, scope, Outcome::Obsolete);
+        };
         if task.is_waiting() {
             cx.counters.resync_task_steps += 1;
             if !self.can_begin(cx, goal, slot) {
+                self.count_fruitless(cx, goal);
                 return self.await_source(cx, goal, slot);
             }
             if goal.queue().is_bulk {
@@ -433,6 +440,16 @@ impl Scheduler {
                 }
                 self.running.remove(goal.priority, scope);
                 self.fail(cx, goal, failure, failures);
+            }
+        }
+    }
+
+    /// A task that does not begin takes no place, so nothing else would end a turn in which all slots have such tasks.
+    fn count_fruitless(&mut self, cx: &mut Context<impl BlockStore>, goal: Goal) {
+        if goal.queue().is_bulk {
+            cx.counters.fruitless_turns += 1;
+            if cx.counters.fruitless_turns.is_multiple_of(cx.tuning.slots_per_slice as u64) {
+                self.next_slice_at = cx.now + cx.tuning.slice_interval;
             }
         }
     }
