@@ -169,3 +169,4 @@ Each entry says which tests were changed after they failed, why, and whether the
 - [A review of the tests that changed from 5afeaddb to 917b891c](review-after-5afeaddb.md)
 - [A benchmark's host with a node and a gateway](a-host-with-a-node-and-a-gateway.md)
 - [A head start for excerpts](excerpts-head-start.md)
+- [Three more mutants that survived](mutants-behind-new-guards.md)

@@ -274,8 +274,10 @@ fn a_saved_guest_is_restored_only_with_the_issued_token_that_it_ran_with() {
 
 #[test]
 fn a_saved_guest_is_not_restored_with_a_token_that_an_unseen_client_has_used_since() {
-    for end in [Cluster::close, Cluster::break_connection] {
-        let (mut cluster, saved, block, keys) = guest_that(Shows::Token, Sim::new());
+    let sims = || [Sim::new(), Sim::new().in_format_4()];
+    let ends = [Cluster::close, Cluster::break_connection];
+    for (sim, end) in ends.into_iter().flat_map(|end| sims().map(|sim| (sim, end))) {
+        let (mut cluster, saved, block, keys) = guest_that(Shows::Token, sim);
         cluster.close(saved);
         let other = cluster.open_showing(keys(1).used_by(None), saved.gateway, "web-1").unwrap();
         cluster.write(other, block, "tuesday");

@@ -80,6 +80,22 @@ fn a_lost_write_is_noticed_although_its_gateway_is_stopped_while_another_write_s
     assert_is_noticed(&mut cluster, block);
 }
 
+/// So it has made no early deposit.
+#[test]
+fn a_lost_write_is_noticed_although_its_stalled_gateway_is_stopped_before_it_hears_of_the_drives_silence() {
+    let (mut cluster, guest, block, losers) = write_to_two();
+    let news = cluster.intercept(Traffic::Events, &cluster.nodes_but(&[guest.gateway]), &[guest.gateway]);
+    cut_power(&mut cluster, &losers);
+    cluster.begin_write(guest, block.plus(1), "later");
+    cluster.run_for(MOMENT);
+    cluster.prepare_to_stop(guest.gateway);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.stop(guest.gateway, Ending::Goodbye);
+    cluster.lose(news);
+    go_back(&mut cluster, losers);
+    assert_is_noticed(&mut cluster, block);
+}
+
 #[test]
 fn a_lost_write_is_noticed_although_its_gateway_dies_while_both_drives_are_down() {
     for is_restarted in [false, true] {
