@@ -36,11 +36,15 @@ pub(crate) struct Holders(Vec<Child>);
 impl Holders {
     /// Returns once every disk is open and written.
     pub(crate) fn open(uris: &[Uri], writes: Writes) -> Result<Self, Error> {
+        Self::open_in_turns(uris, writes, DISKS_AT_ONCE)
+    }
+
+    pub(crate) fn open_in_turns(uris: &[Uri], writes: Writes, at_once: usize) -> Result<Self, Error> {
         let processes = uris.len().div_ceil(DISKS_A_PROCESS);
         let mut holders = Self(Vec::new());
         for share in uris.chunks(uris.len().div_ceil(processes.max(1)).max(1)) {
             let mut command = Command::new(process::own_path()?);
-            command.args(["hold", "--at-once", &DISKS_AT_ONCE.div_ceil(processes).to_string()]);
+            command.args(["hold", "--at-once", &at_once.div_ceil(processes).to_string()]);
             if let Writes::Scattered(count) = writes {
                 command.args(["--scattered", &count.to_string()]);
             }

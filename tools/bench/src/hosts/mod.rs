@@ -19,6 +19,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::Command;
@@ -156,8 +157,13 @@ enum Step {
     Load(guests::Args),
     /// On a load host: end the load, and wait for its verdict
     EndLoad,
-    /// On a load host: open the disks idle-HOST-1 to idle-HOST-COUNT, write to all their slots, and keep them open
-    Hold { count: u32 },
+    /// On a load host: open the disks idle-HOST-1 to idle-HOST-COUNT, write a block to each, and keep them open
+    Hold {
+        count: u32,
+        /// How many are being opened at a time
+        #[arg(long, default_value = "20")]
+        at_once: NonZeroUsize,
+    },
     /// On a load host: close all those disks at once
     EndHold,
     /// On every host: record where its time goes, until `clean`
@@ -221,7 +227,7 @@ pub(crate) fn run(Args { host, phase, step }: &Args) -> Result<bool, Error> {
         Step::ReplaceGateway => host.replace_gateway()?,
         Step::Load(args) => return host.load(args),
         Step::EndLoad => processes::stop(&[host.dir.join(LOAD_HOME)], StopSignal::Term)?,
-        Step::Hold { count } => host.hold(*count)?,
+        Step::Hold { count, at_once } => host.hold(*count, *at_once)?,
         Step::EndHold => processes::stop(&[host.dir.join(HOLD_HOME)], StopSignal::Term)?,
         Step::Watch { peers } => host.watch(peers)?,
         Step::Rest { duration } => thread::sleep(*duration),
@@ -346,10 +352,11 @@ impl Host {
     }
 
     /// Runs until SIGTERM.
-    fn hold(&self, count: u32) -> Result<(), Error> {
+    fn hold(&self, count: u32, at_once: NonZeroUsize) -> Result<(), Error> {
         let (_home, began) = (processes::adopt_self(&self.dir.join(HOLD_HOME))?, Instant::now());
         interrupt::catch()?;
-        let _holders = Holders::open(&self.uris("idle", count), Writes::EverySlot)?;
+        let _holders =
+            Holders::open_in_turns(&self.uris("idle", count), Writes::Scattered(1), at_once.get())?;
         self.record_action(&format!("opened {count} idle disks in {:.1?}", began.elapsed()))?;
         while interrupt::sleep(Duration::from_secs(1)).is_ok() {}
         Ok(())
