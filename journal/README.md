@@ -190,6 +190,8 @@ The code, these entries and the reviews that they mention are the work of langua
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
+| [Where the time goes with open disks](time-with-open-disks.md) | What do guests wait for on slow drives, and how much of a stall among many hosts is Paddock's? |
+| [Runs on slow drives](runs-on-slow-drives.md) | What did each single run with slow drives or open disks measure? |
 | [Slow drives and open disks](slow-drives.md) | How do the benchmarks get drives that take time, and a VM on every disk? |
 | [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? *Superseded.* |
 | [Runs of the new features](runs-of-new-features.md) | Which goals do stand-ins, many drives, NVMe/TCP, nights and backups meet on an idle machine? |

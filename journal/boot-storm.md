@@ -24,7 +24,7 @@ So the voters were busy with requests that led nowhere. The rates below are comp
 | Nothing bounded how fast opens were ordered. | A voter sends each entry to 125 nodes. A node that stays behind loses its lease, which makes an epoch. | 200 ns for each node and event, in entries of 100 ms at most. Other events go ahead. | Paced as 2,000 nodes: all 5,000 events in the first second, then 2,000 to 3,000. |
 | The log kept 2 MiB, counted in memory, where a proposal takes 240 bytes beside its encoding. | That is some 6,000 events, or two or three full entries. Whoever was further behind downloaded 30 MB, from whichever node said so first. | A voter keeps as much as a snapshot has. A node asks the voters for 1 s before it downloads from any other. | A lag of a third of the state: a snapshot, then entries. |
 
-The tests are in `core/consensus/tests/consensus/boot_storms.rs`. The cures landed in ef7802fa and 3275c786. They were not timed one by one on real machines, and the pace of 200 ns is an estimate.
+The tests are in `core/consensus/tests/consensus/boot_storms.rs`. The cures landed in ef7802fa and 3275c786. They were not timed one by one on real machines, and the pace of 200 ns is an estimate. [At half the size](time-with-open-disks.md#opening-and-closing), they ended stalls of 9 and 12 s.
 
 ## What it costs
 
@@ -45,4 +45,5 @@ The tests are in `core/consensus/tests/consensus/boot_storms.rs`. The cures land
 - Each node encodes the whole state after 2 to 4 MiB of entries. The `log` threads took 2.0% of all cores in the storm, and 10% of one host in the gentler run. A longer file would slow restarts.
 - In the gentler run, `may_stand_in` took 0.9 to 2.7% of each of twelve sampled hosts, voters or not, with `has_left_since` and `may_be_levelled_away` close behind. Applying `OpenLevellings` calls those for all 12,000 drives. So each false departure costs every node, and may cause the next.
 - The leader's pace is fixed, and does not follow how far nodes lag.
+- By reading, the backlog may drop a gateway's `WatermarksSeen` and pass the `Detach` that follows it. The first is repeated, unless the gateway dies just then. A broken link could always do the same. No test shows it.
 - Fifteen gateways started again because a thread hung, on hosts whose threads mostly waited for a core.

@@ -89,3 +89,6 @@ The fourth run has the third's machines and load, since fewer hosts would not co
 
 The storage hosts are those of the earlier runs. Fifty load hosts of six cores have twenty gateways each. The guests make 30,000 requests a second, and not 75,000, to keep the tunnels calm.
 Each load host also times bare quorums, so that each stall can be set against what the testbed took at that moment. Seven hosts first rehearse the steps.
+
+**The machines could not carry that size, so a second run has half of it.** The twenty hosts of the first grantors have eight cores and one node each, and the other 160 have three nodes.
+A third run repeats only its opening and closing, to see whether [the cures for a boot storm](boot-storm.md) keep running guests going.

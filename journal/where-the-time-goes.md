@@ -1,3 +1,5 @@
+**Superseded in part by [the runs with open disks](time-with-open-disks.md).**
+
 # Where the time goes at full size
 
 The main job has 1,000 nodes of 12 drives in 20 zones, with 200,000 disks. It ran four times on [separate machines](separate-machines.md#the-main-job-at-full-size).

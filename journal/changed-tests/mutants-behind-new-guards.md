@@ -12,3 +12,5 @@ The first full run after the cures of format 5 left three mutants alive. No asse
 
 We tried 14 such delays on the sound code. With 400, 500, 700 and 1,000 ms, **two nodes had different states at one position**. With up to 300 ms, and from 1.5 s on, they did not. We did not find the cause, and did not try release 0.4.0.
 It stays open under the known issue about reverted voters, and `a_reverted_voter_can_begin_a_second_history_if_the_other_s_heartbeats_return_under_a_second_after_its_log` shows it.
+
+Another model has read these changes, and the restored story of a clone's first read. That story's share of the night now holds among 1,000 disks and not among 200, and it gains a bound of 150 ms for both. No other assertion is weaker.
